@@ -83,8 +83,9 @@ Result<ServerCredentialReport> AdminConnection::query_credentials(
     connection.reset();
   };
   const auto handle_reply = [&](const proto::Message& reply) {
-    finish_query(ServerCredentialReport{connection->get_peer_credential().credential_id(),
-                                        reply.revocations()});
+    finish_query(ServerCredentialReport{
+        connection->get_peer_credential().credential_id(), reply.revocations(),
+        reply.has_failure() ? std::optional(client::get_reply_error(reply)) : std::nullopt});
   };
   runtime_.run_serialized([&] {
     connection = runtime_.connect({.address = server_address, .service_id = kRevocationServiceId});

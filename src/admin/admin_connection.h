@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/result.h"
@@ -16,6 +17,7 @@ namespace epochfs::admin {
 struct ServerCredentialReport {
   uint64_t credential_id = 0;  // The one that the server uses.
   proto::CredentialRevocations revocations;
+  std::optional<Error> file_error;  // Of its --revocation-file. `revocations` is then empty.
 };
 
 // Blocking access to a cluster for an administrative command. Used from one thread, which is not a

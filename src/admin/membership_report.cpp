@@ -136,10 +136,33 @@ std::string format_shard(const Json& shard) {
                      format_value(shard["healthy_servers"]), replicas);
 }
 
+// Whether an added server is down, or a running one has yet to catch up with a shard.
+bool has_unfinished_server(const proto::MembershipStatus& status) {
+  const proto::ClusterMap& map = status.cluster_map();
+  const auto is_reachable = [&](ServerId server_id) {
+    return status.servers(static_cast<int>(server_id)).is_reachable();
+  };
+  for (ServerId server_id = map.bootstrap_server_count();
+       std::cmp_less(server_id, status.servers_size()); ++server_id) {
+    if (is_server_active(map, server_id) && !is_reachable(server_id)) {
+      return true;
+    }
+  }
+  for (int shard_id = 0; shard_id < map.shards_size(); ++shard_id) {
+    if (std::ranges::any_of(map.shards(shard_id).server_ids(), [&](ServerId server_id) {
+          return is_reachable(server_id) &&
+                 !contains_server(status.shards(shard_id).healthy_server_ids(), server_id);
+        })) {
+      return true;
+    }
+  }
+  return false;
+}
+
 Json describe_cluster(const proto::MembershipStatus& status) {
   Json report = {{"map_version", status.cluster_map().version()},
                  {"format_version", get_format_version(status.cluster_map())},
-                 {"settled", status.is_settled()},
+                 {"settled", status.is_settled() && !has_unfinished_server(status)},
                  {"edges", describe_edges(status)}};
   for (const Json& edge : report["edges"]) {
     report["settled"] = report["settled"] && !edge["site"].is_null();
@@ -197,23 +220,33 @@ std::string format_cluster(const Json& report) {
 }  // namespace
 
 Json make_membership_report(const std::optional<proto::MembershipStatus>& status,
-                            const std::vector<client::AwaitedServer>& awaited_servers) {
+                            const Outage& outage) {
   Json report = status ? describe_cluster(*status) : Json{{"settled", false}};
   report["awaited_servers"] = Json::array();
-  for (const client::AwaitedServer& server : awaited_servers) {
-    report["awaited_servers"].push_back(
-        {{"id", server.server_id}, {"address", server.address}, {"shards", server.shard_ids}});
+  for (const client::AwaitedServer& server : outage.awaited_servers) {
+    report["awaited_servers"].push_back({{"id", server.server_id},
+                                         {"address", server.address},
+                                         {"shards", server.shard_ids},
+                                         {"is_answering", server.is_answering}});
   }
+  report["revoked_server_ids"] = outage.revoked_server_ids;
   return report;
 }
 
 std::string format_membership_report(const Json& report) {
   std::string text = report.contains("shards") ? format_cluster(report) : "";
-  for (const Json& server : report["awaited_servers"]) {
-    text += fmt::format("Outage: {}\n",
-                        client::advise_on_awaited_server({.server_id = server["id"],
-                                                          .address = server["address"],
-                                                          .shard_ids = server["shards"]}));
+  const std::set<ServerId> revoked_ids = report["revoked_server_ids"];
+  for (const Json& entry : report["awaited_servers"]) {
+    const client::AwaitedServer server{.server_id = entry["id"],
+                                       .address = entry["address"],
+                                       .shard_ids = entry["shards"],
+                                       .is_answering = entry["is_answering"]};
+    text += revoked_ids.contains(server.server_id)
+                ? fmt::format(
+                      "Outage: {}. Its credential is revoked. Restart it with a new one from "
+                      "`epochfs credential issue --role server`\n",
+                      client::describe_awaited_server(server))
+                : fmt::format("Outage: {}\n", client::advise_on_awaited_server(server));
   }
   return text;
 }

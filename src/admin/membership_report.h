@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -11,11 +12,15 @@
 // The output of `epochfs admin status`.
 namespace epochfs::admin {
 
+struct Outage {
+  std::vector<client::AwaitedServer> awaited_servers;
+  std::set<ServerId> revoked_server_ids;
+};
+
 // `status` has a valid map, and an element for each of its servers and shards. It is absent while
 // the root shard has no leader.
 [[nodiscard]] nlohmann::ordered_json make_membership_report(
-    const std::optional<proto::MembershipStatus>& status,
-    const std::vector<client::AwaitedServer>& awaited_servers);
+    const std::optional<proto::MembershipStatus>& status, const Outage& outage);
 // Formats that report as tables.
 [[nodiscard]] std::string format_membership_report(const nlohmann::ordered_json& report);
 

@@ -1,6 +1,7 @@
 #include "admin/revocation.h"
 
 #include <algorithm>
+#include <cerrno>
 #include <thread>
 
 #include "model/cluster_map.h"
@@ -58,13 +59,19 @@ Result<std::set<uint64_t>> send_revocations(AdminConnection& connection,
 
 Result<void> wait_for_revocation(AdminConnection& connection, uint64_t credential_id) {
   ASSIGN_OR_RETURN(const std::vector<std::string> addresses, list_member_addresses(connection));
-  const auto is_awaited = [&](const std::string& address) {
-    const Result<ServerCredentialReport> report = connection.query_credentials(address);
-    return report && std::ranges::count(report->revocations.credential_ids(), credential_id) == 0;
-  };
   for (const std::string& address : addresses) {
     const auto deadline = std::chrono::steady_clock::now() + kDistributionTimeout;
-    for (; is_awaited(address); std::this_thread::sleep_for(kPollInterval)) {
+    for (;; std::this_thread::sleep_for(kPollInterval)) {
+      const Result<ServerCredentialReport> report = connection.query_credentials(address);
+      if (report && report->file_error) {
+        return make_error(report->file_error->code,
+                          "ID {} is revoked, but a restore could undo that. Make the "
+                          "--revocation-file of server {} writable, and repeat the command: {}",
+                          credential_id, address, report->file_error->message);
+      }
+      if (!report || std::ranges::count(report->revocations.credential_ids(), credential_id) != 0) {
+        break;
+      }
       if (std::chrono::steady_clock::now() >= deadline) {
         return make_error(std::errc::timed_out, "server {} has not received the revocation yet",
                           address);
@@ -72,6 +79,22 @@ Result<void> wait_for_revocation(AdminConnection& connection, uint64_t credentia
     }
   }
   return {};
+}
+
+std::set<ServerId> find_revoked_servers(AdminConnection& connection,
+                                        const std::set<ServerId>& server_ids) {
+  std::set<ServerId> revoked_ids;
+  // The connection refuses a revoked server only once another one has sent its list.
+  for (int pass_index = 0; pass_index < 2; ++pass_index) {
+    for (const ServerId server_id : server_ids) {
+      const Result<ServerCredentialReport> report = connection.query_credentials(
+          connection.get_cluster_map().server_addresses(static_cast<int>(server_id)));
+      if (!report && report.error().code == static_cast<std::errc>(EKEYREVOKED)) {
+        revoked_ids.insert(server_id);
+      }
+    }
+  }
+  return revoked_ids;
 }
 
 }  // namespace epochfs::admin

@@ -15,7 +15,11 @@ namespace epochfs::admin {
 [[nodiscard]] Result<std::set<uint64_t>> send_revocations(AdminConnection& connection,
                                                           const std::set<uint64_t>& credential_ids);
 
-// Returns once each server that answers knows of the revocation.
+// Returns once each server that answers has stored the revocation.
 [[nodiscard]] Result<void> wait_for_revocation(AdminConnection& connection, uint64_t credential_id);
+
+// Returns those of `server_ids` whose credential another of them lists as revoked.
+[[nodiscard]] std::set<ServerId> find_revoked_servers(AdminConnection& connection,
+                                                      const std::set<ServerId>& server_ids);
 
 }  // namespace epochfs::admin

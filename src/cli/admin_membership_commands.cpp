@@ -5,6 +5,7 @@
 #include <chrono>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "admin/lost_server.h"
 #include "admin/membership_report.h"
 #include "admin/node_bundle.h"
+#include "admin/revocation.h"
 #include "cli/admin_command.h"
 #include "model/cluster_map.h"
 
@@ -59,18 +61,38 @@ bool is_root_shard_waiting(const std::vector<client::AwaitedServer>& servers) {
   });
 }
 
+// A restore can bring back a server whose credential was revoked after the backup. Once that is
+// known, the connection refuses the server until it has another credential.
+void explain_outage(admin::AdminConnection& connection, std::vector<client::ReplicaReply> replies,
+                    admin::Outage& outage) {
+  const proto::ClusterMap& map = connection.get_cluster_map();
+  std::set<ServerId> server_ids;
+  for (const client::ReplicaReply& reply : replies) {
+    server_ids.insert(reply.server_id);
+    outage.revoked_server_ids.erase(reply.server_id);
+  }
+  if (std::ranges::any_of(client::list_awaited_servers(map, replies),
+                          &client::AwaitedServer::is_answering)) {
+    outage.revoked_server_ids.merge(admin::find_revoked_servers(connection, server_ids));
+  }
+  std::erase_if(replies, [&](const client::ReplicaReply& reply) {
+    return outage.revoked_server_ids.contains(reply.server_id);
+  });
+  outage.awaited_servers = client::list_awaited_servers(map, replies);
+}
+
 // Replicas name the servers that they wait for only after some seconds without a leader.
-std::vector<client::AwaitedServer> find_awaited_servers(admin::AdminConnection& connection) {
+void update_outage(admin::AdminConnection& connection, admin::Outage& outage) {
   proto::Message request;
   request.mutable_leader_request();
   const auto deadline = std::chrono::steady_clock::now() + kElectionTimeout;
   for (;; std::this_thread::sleep_for(kElectionPollInterval)) {
     const std::vector<client::ReplicaReply> replies = connection.survey_replicas(request);
-    std::vector<client::AwaitedServer> servers =
-        client::list_awaited_servers(connection.get_cluster_map(), replies);
-    if (client::has_leader_replied(replies, kRootShardId) || is_root_shard_waiting(servers) ||
+    explain_outage(connection, replies, outage);
+    if (client::has_leader_replied(replies, kRootShardId) ||
+        is_root_shard_waiting(outage.awaited_servers) ||
         std::chrono::steady_clock::now() >= deadline) {
-      return servers;
+      return;
     }
   }
 }
@@ -78,13 +100,14 @@ std::vector<client::AwaitedServer> find_awaited_servers(admin::AdminConnection& 
 Result<void> print_status(admin::AdminConnection& connection, const MembershipOptions& options) {
   const auto deadline = std::chrono::steady_clock::now() + options.wait_timeout;
   nlohmann::ordered_json report;
+  admin::Outage outage;
   for (int settled_count = 0;; std::this_thread::sleep_for(kPollInterval)) {
-    const std::vector<client::AwaitedServer> awaited = find_awaited_servers(connection);
+    update_outage(connection, outage);
     std::optional<proto::MembershipStatus> status;
-    if (!is_root_shard_waiting(awaited)) {
+    if (!is_root_shard_waiting(outage.awaited_servers)) {
       ASSIGN_OR_RETURN(status, send_request(connection, {}));
     }
-    report = admin::make_membership_report(status, awaited);
+    report = admin::make_membership_report(status, outage);
     settled_count = report["settled"] ? settled_count + 1 : 0;
     if (settled_count == kSettledPollCount || std::chrono::steady_clock::now() >= deadline) {
       break;

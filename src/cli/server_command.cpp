@@ -123,7 +123,10 @@ Result<void> run_server(const ServerOptions& options) {
   });
   net::ThreadedRuntime& revocation_runtime = daemon.network->create_runtime(kRevocationServiceId);
   std::optional<server::RevocationService> revocation_service;
-  revocation_runtime.run_serialized([&] { revocation_service.emplace(revocation_runtime); });
+  revocation_runtime.run_serialized([&] {
+    revocation_service.emplace(revocation_runtime,
+                               [&daemon] { return daemon.network->store_revocations(); });
+  });
   const absl::Cleanup stop_threads = [&platform] { platform.stop_threads(); };
   RETURN_IF_ERROR(host.start_nodes());
   RETURN_IF_ERROR(daemon.network->start_listening());

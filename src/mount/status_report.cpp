@@ -139,7 +139,8 @@ json encode_awaited_servers(const std::vector<client::AwaitedServer>& servers) {
   for (const client::AwaitedServer& server : servers) {
     elements.push_back({{"server_id", server.server_id},
                         {"address", server.address},
-                        {"shard_ids", server.shard_ids}});
+                        {"shard_ids", server.shard_ids},
+                        {"is_answering", server.is_answering}});
   }
   return elements;
 }

@@ -245,10 +245,11 @@ std::string format_status(const json& status) {
   }
   text += format_cluster(status.at("cluster"));
   for (const json& server : status.value("awaited_servers", json::array())) {
-    text += format_row("Outage",
-                       client::advise_on_awaited_server({.server_id = server.at("server_id"),
-                                                         .address = server.at("address"),
-                                                         .shard_ids = server.at("shard_ids")}));
+    text += format_row("Outage", client::advise_on_awaited_server(
+                                     {.server_id = server.at("server_id"),
+                                      .address = server.at("address"),
+                                      .shard_ids = server.at("shard_ids"),
+                                      .is_answering = server.value("is_answering", false)}));
   }
   if (const json& previous = status.at("previous_session"); !previous.is_null()) {
     text += format_row(

@@ -1,11 +1,15 @@
 #include "net/network_connection.h"
 
+#include <tuple>
+
 namespace epochfs::net {
 
-NetworkConnection::NetworkConnection(EventLoop& loop, RevocationRegistry& revocations,
-                                     std::string peer_address, proto::Credential peer_credential,
+NetworkConnection::NetworkConnection(Runtime& runtime, EventLoop& loop,
+                                     RevocationRegistry& revocations, std::string peer_address,
+                                     proto::Credential peer_credential,
                                      std::shared_ptr<TrafficCounters> counters)
-    : loop_(loop),
+    : runtime_(runtime),
+      loop_(loop),
       revocations_(revocations),
       peer_address_(std::move(peer_address)),
       peer_credential_(std::move(peer_credential)),
@@ -69,8 +73,10 @@ void NetworkConnection::handle_message(proto::Message message) {
   if (is_peer_revoked()) {
     return;
   }
-  if (message.has_revocations() && peer_credential_.role() == proto::ROLE_SERVER) {
-    revocations_.add_revocations(message.revocations());
+  if (message.has_revocations() && peer_credential_.role() == proto::ROLE_SERVER &&
+      revocations_.add_revocations(message.revocations())) {
+    runtime_.run_in_background(
+        [&revocations = revocations_] { std::ignore = revocations.store_revocations(); }, [] {});
   }
   if (const auto handlers = handlers_; handlers->on_message) {
     handlers->on_message(std::move(message));

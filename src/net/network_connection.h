@@ -13,8 +13,9 @@ namespace epochfs::net {
 // The runtime's side of a connection. Its methods require the loop's mutex.
 class NetworkConnection final : public Connection {
  public:
-  NetworkConnection(EventLoop& loop, RevocationRegistry& revocations, std::string peer_address,
-                    proto::Credential peer_credential, std::shared_ptr<TrafficCounters> counters);
+  NetworkConnection(Runtime& runtime, EventLoop& loop, RevocationRegistry& revocations,
+                    std::string peer_address, proto::Credential peer_credential,
+                    std::shared_ptr<TrafficCounters> counters);
   ~NetworkConnection() override;
 
   // Creates the I/O side, which the caller must start. Called at most once.
@@ -35,6 +36,7 @@ class NetworkConnection final : public Connection {
   void handle_message(proto::Message message);
   void handle_close(const Error& error);
 
+  Runtime& runtime_;
   EventLoop& loop_;
   RevocationRegistry& revocations_;
   const std::string peer_address_;

@@ -73,6 +73,8 @@ class AsioNetworkNode final : public NetworkNode {
     resources_.revocations.add_revocations(revocations);
   }
 
+  Result<void> store_revocations() override { return resources_.revocations.store_revocations(); }
+
   const proto::Credential& get_credential() const override {
     return resources_.tls_context.credential;
   }

@@ -56,6 +56,8 @@ class NetworkNode {
 
   // No message passes to or from a revoked server. Those that a server sends need no call.
   virtual void add_revocations(const proto::CredentialRevocations& revocations) = 0;
+  // See RevocationRegistry.
+  [[nodiscard]] virtual Result<void> store_revocations() = 0;
 
   [[nodiscard]] virtual const proto::Credential& get_credential() const = 0;
   // Returns the bound HOST:PORT, or an empty string without a listener.

@@ -31,10 +31,10 @@ Result<void> RevocationRegistry::use_file(const std::filesystem::path& path) {
       revocations.add_credential_ids(credential_id);
     }
     if (text != encode_revocations(revocations)) {
-      return make_error(
-          std::errc::bad_message,
-          "{:?} is damaged or has another format than {:?}; replace it with that of another server",
-          path.string(), kFormatLine);
+      return make_error(std::errc::bad_message,
+                        "{:?} is damaged or has another format than {:?}; replace it with the "
+                        "--revocation-file of a server",
+                        path.string(), kFormatLine);
     }
   }
   add_revocations(revocations);
@@ -44,14 +44,12 @@ Result<void> RevocationRegistry::use_file(const std::filesystem::path& path) {
   return {};
 }
 
-void RevocationRegistry::add_revocations(const proto::CredentialRevocations& revocations) {
-  {
-    const std::scoped_lock lock(mutex_);
-    credential_ids_.insert(revocations.credential_ids().begin(),
-                           revocations.credential_ids().end());
-    is_empty_ = credential_ids_.empty();
-  }
-  store_revocations();
+bool RevocationRegistry::add_revocations(const proto::CredentialRevocations& revocations) {
+  const std::scoped_lock lock(mutex_);
+  const size_t previous_count = credential_ids_.size();
+  credential_ids_.insert(revocations.credential_ids().begin(), revocations.credential_ids().end());
+  is_empty_ = credential_ids_.empty();
+  return !path_.empty() && credential_ids_.size() != previous_count;
 }
 
 proto::CredentialRevocations RevocationRegistry::list_revocations() const {
@@ -73,18 +71,18 @@ Result<void> RevocationRegistry::check_peer(const proto::Credential& credential)
   return {};
 }
 
-// The shards store the list too, so a failure matters only for a later restore.
-void RevocationRegistry::store_revocations() {
+Result<void> RevocationRegistry::store_revocations() {
   const std::scoped_lock lock(file_mutex_);
   const proto::CredentialRevocations revocations = list_revocations();
   if (path_.empty() || revocations.credential_ids_size() == stored_count_) {
-    return;
+    return {};
   }
-  if (const Result<void> result = replace_file(path_, encode_revocations(revocations)); !result) {
-    spdlog::error("cannot write the --revocation-file: {}", result.error().message);
-    return;
+  if (Result<void> result = replace_file(path_, encode_revocations(revocations)); !result) {
+    spdlog::error("cannot store the revocations: {}", result.error().message);
+    return result;
   }
   stored_count_ = revocations.credential_ids_size();
+  return {};
 }
 
 }  // namespace epochfs::net

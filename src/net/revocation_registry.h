@@ -14,23 +14,24 @@ namespace epochfs::net {
 // The revocations that servers have sent to any service of a node. Thread-safe.
 class RevocationRegistry {
  public:
-  // Loads `path` if it exists, and from then on stores each change there.
+  // Loads `path` if it exists, and makes it the target of store_revocations.
   [[nodiscard]] Result<void> use_file(const std::filesystem::path& path);
 
-  void add_revocations(const proto::CredentialRevocations& revocations);
+  // Returns whether the file lacks an id that is new.
+  bool add_revocations(const proto::CredentialRevocations& revocations);
   [[nodiscard]] proto::CredentialRevocations list_revocations() const;
+  // Waits for the disk, unless there is no file or it is current.
+  [[nodiscard]] Result<void> store_revocations();
   // Fails with EKEYREVOKED for a revoked server. The services refuse the other roles themselves,
   // because those peers must receive the reason.
   [[nodiscard]] Result<void> check_peer(const proto::Credential& credential) const;
 
  private:
-  void store_revocations();
-
   mutable std::mutex mutex_;
   std::set<uint64_t> credential_ids_;
   std::atomic<bool> is_empty_ = true;
-  std::mutex file_mutex_;  // Precedes `mutex_`, and guards the following members.
-  std::filesystem::path path_;
+  std::filesystem::path path_;  // Constant once the node has connections.
+  std::mutex file_mutex_;       // Precedes `mutex_`, and guards `stored_count_`.
   int stored_count_ = 0;
 };
 

@@ -76,9 +76,9 @@ void ServiceRuntime::run_accept_handler(EstablishedStream established, std::stri
                   fmt::format("service_id={} accepts no connections", service_id_));
     return;
   }
-  auto connection =
-      std::make_unique<NetworkConnection>(loop_, resources_.revocations, std::move(peer_address),
-                                          established.peer_credential, established.counters);
+  auto connection = std::make_unique<NetworkConnection>(
+      *this, loop_, resources_.revocations, std::move(peer_address), established.peer_credential,
+      established.counters);
   const std::shared_ptr<Channel> channel =
       connection->create_channel(resources_.bulk_threads, established.hello);
   channel->start_transfer(std::move(established));
@@ -139,7 +139,7 @@ void ServiceRuntime::run_in_background(Task work, Task on_done) {
 std::unique_ptr<Connection> ServiceRuntime::connect(const ConnectOptions& options) {
   const auto counters = std::make_shared<TrafficCounters>();
   auto connection = std::make_unique<NetworkConnection>(
-      loop_, resources_.revocations, options.address, proto::Credential(), counters);
+      *this, loop_, resources_.revocations, options.address, proto::Credential(), counters);
   if (loop_.check_is_running()) {
     establish_channel(resources_, options, counters,
                       connection->create_channel(resources_.bulk_threads, make_hello(options)));

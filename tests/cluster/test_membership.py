@@ -100,7 +100,8 @@ def test_server_with_an_extended_cluster_file_gets_no_replica(start_cluster):
         try:
             cluster.run_admin("add-server", new_address)
             assert any("was bootstrapped with server_count=1" in line for line in server.stderr)
-            added = get_membership(cluster, "--wait", "1min")["servers"][1]
+            result = cluster.run_admin("status", "--json", "--wait=3s", check=False)
+            added = json.loads(result.stdout)["servers"][1]
         finally:
             server.kill()
     assert (added["state"], added["replica_count"]) == ("down", 0)
@@ -149,3 +150,14 @@ def test_leader_that_reads_a_corrupt_log_record_is_rebuilt_without_an_operator(s
     assert (cluster.mounts[1] / "file").read_bytes() == content
     cluster.check_file_system(1)
     assert cluster.get_pid("server-0") == pid
+
+
+def test_status_waits_for_an_added_server_that_is_down(start_cluster):
+    cluster = start_cluster(servers=1, shards=1, edges=0, mounts=0, **{"spare-servers": 1})
+    cluster.kill_node("server-1")
+    cluster.run_admin("add-server", cluster.get_address("server-1"))
+
+    assert cluster.run_admin("status", "--wait=3s", check=False).returncode == 1
+
+    cluster.run_admin("drain-server", 1)
+    assert get_membership(cluster, "--wait=1min")["settled"]

@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pytest
-from harness import run_epochfs, wait_until
+from harness import list_mount_points, run_epochfs, wait_until
 from test_trust import issue_credential, list_credentials, revoke_credential
 
 
@@ -65,3 +65,38 @@ def test_revocation_survives_a_restore(start_cluster, tmp_path, has_same_machine
         assert "revoked" not in result.stdout and "lost revocations" in result.stderr
         assert revoke_credential(cluster, ids["other"]).returncode == 0
     wait_until(is_refused, timeout_seconds=30)
+
+
+def test_revoke_fails_until_the_revocation_file_is_writable(start_cluster):
+    cluster = start_cluster(servers=1, shards=1, edges=0, mounts=0)
+    authority = cluster.directory / "authority"
+    issue_credential(authority, "stolen", "--role", "client", "--root")
+    credential_id = list_credentials(authority)["stolen"]["credential_id"]
+    path = cluster.directory / "credentials/server-0.pem.revocations"
+    path.mkdir()
+
+    result = revoke_credential(cluster, credential_id)
+
+    assert result.returncode == 1 and "--revocation-file" in result.stderr
+    path.rmdir()
+    assert revoke_credential(cluster, credential_id).returncode == 0
+    assert credential_id in path.read_text()
+
+
+def test_a_remount_refuses_a_revoked_server(start_cluster):
+    cluster = start_cluster(servers=1, shards=1, edges=0, mounts=1, lease="4s")
+    authority, credentials = cluster.directory / "authority", cluster.directory / "credentials"
+    issue_credential(authority, "stolen", "--role", "server")
+    credential_id = list_credentials(authority)["stolen"]["credential_id"]
+    assert revoke_credential(cluster, credential_id).returncode == 0
+    cluster.down()
+    cluster.up()  # A new session receives the revocations.
+    cluster.down()
+    cluster.delete_node_state("server-0")
+    (credentials / "server-0.pem.revocations").unlink()
+    shutil.copy(cluster.directory / "stolen.pem", credentials / "server-0.pem")
+
+    run_epochfs("cluster", "up", cluster.directory, check=False)
+
+    assert not list_mount_points(cluster.directory)
+    assert f"{credential_id} is revoked" in (cluster.directory / "log/mount-0.log").read_text()

@@ -72,11 +72,12 @@ std::vector<AwaitedServer> list_awaited_servers(const proto::ClusterMap& cluster
   std::vector<AwaitedServer> servers;
   for (const auto& [server_id, shard_ids] : shard_ids_by_server) {
     const bool is_known = std::cmp_less(server_id, cluster_map.server_addresses_size());
-    servers.push_back({.server_id = server_id,
-                       .address = is_known
-                                      ? cluster_map.server_addresses(static_cast<int>(server_id))
-                                      : "unknown address",
-                       .shard_ids = {shard_ids.begin(), shard_ids.end()}});
+    servers.push_back(
+        {.server_id = server_id,
+         .address = is_known ? cluster_map.server_addresses(static_cast<int>(server_id))
+                             : "unknown address",
+         .shard_ids = {shard_ids.begin(), shard_ids.end()},
+         .is_answering = std::ranges::count(replies, server_id, &ReplicaReply::server_id) != 0});
   }
   return servers;
 }
@@ -87,6 +88,11 @@ std::string describe_awaited_server(const AwaitedServer& server) {
 }
 
 std::string advise_on_awaited_server(const AwaitedServer& server) {
+  if (server.is_answering) {
+    return fmt::format(
+        "{}. It runs, but the other servers cannot reach it or refuse it; see their logs",
+        describe_awaited_server(server));
+  }
   return fmt::format("{}. Start it, or if its disk is gone for good: epochfs admin declare-lost {}",
                      describe_awaited_server(server), server.server_id);
 }

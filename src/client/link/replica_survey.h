@@ -29,6 +29,7 @@ struct AwaitedServer {
   ServerId server_id = 0;
   std::string address;
   std::vector<ShardId> shard_ids;
+  bool is_answering = false;  // It has replied to the survey.
 };
 
 // Sends one request that NotLeader answers to every replica of every shard. It needs no leader.

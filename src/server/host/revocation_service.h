@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <memory>
 
+#include "base/result.h"
 #include "runtime/runtime.h"
 
 namespace epochfs::server {
@@ -11,11 +13,13 @@ namespace epochfs::server {
 // Its service id is kRevocationServiceId. It needs no leader.
 class RevocationService {
  public:
-  explicit RevocationService(Runtime& runtime);
+  // Each answer follows `store_revocations`. A client gets its error in place of the list.
+  RevocationService(Runtime& runtime, std::function<Result<void>()> store_revocations);
   RevocationService(const RevocationService&) = delete;
   RevocationService& operator=(const RevocationService&) = delete;
 
  private:
+  std::function<Result<void>()> store_revocations_;
   std::list<std::unique_ptr<Connection>> connections_;
 };
 
