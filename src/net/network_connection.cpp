@@ -83,7 +83,10 @@ void NetworkConnection::handle_message(proto::Message message) {
   }
 }
 
-void NetworkConnection::handle_close(const Error& error) {
+void NetworkConnection::handle_close(const Error& channel_error) {
+  // The channel's report of the closure may overtake that of is_peer_revoked.
+  const Result<void> peer_check = revocations_.check_peer(peer_credential_);
+  const Error& error = peer_check ? channel_error : peer_check.error();
   lifetime_.cancel_callbacks();
   if (const auto handlers = handlers_; handlers->on_closed) {
     handlers->on_closed(

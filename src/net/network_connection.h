@@ -34,7 +34,7 @@ class NetworkConnection final : public Connection {
   // If so, it closes the connection.
   [[nodiscard]] bool is_peer_revoked();
   void handle_message(proto::Message message);
-  void handle_close(const Error& error);
+  void handle_close(const Error& channel_error);
 
   Runtime& runtime_;
   EventLoop& loop_;
