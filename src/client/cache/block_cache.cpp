@@ -270,9 +270,12 @@ void BlockCache::end_session(Sequence committed_sequence) {
       forget_change(inode_id);
     }
   }
-  // A revalidated status arrives without its inline data.
-  for (const Block& block : std::views::reverse(blocks_)) {
-    copy_to_disk(block);
+  // A revalidated status arrives without its inline data. A block that the disk cache has
+  // evicted would displace newer ones.
+  for (Block& block : std::views::reverse(blocks_)) {
+    if (!block.was_on_disk) {
+      copy_to_disk(block);
+    }
   }
 }
 
@@ -321,6 +324,7 @@ void BlockCache::replace_tag(InodeId inode_id, const DataVersion& old_tag,
        element != index_.end() && element->first.inode_id == inode_id; ++element) {
     if (Block& block = *element->second; block.tag == old_tag) {
       block.tag = new_tag;
+      block.was_on_disk = false;
       if (new_tag != kChangedTag &&
           (block.key.position != 0 || block.data.size() > kMaxInlineDataBytes)) {
         copy_to_disk(block);
@@ -329,17 +333,32 @@ void BlockCache::replace_tag(InodeId inode_id, const DataVersion& old_tag,
   }
 }
 
-void BlockCache::copy_to_disk(const Block& block) {
+uint64_t BlockCache::copy_blocks_to_disk(const Inode& inode, const BlockRun& run) {
+  const DataVersion tag = get_tag(inode);
+  uint64_t size_bytes = 0;
+  for (auto element = index_.lower_bound(Key{inode.inode_id, run.begin});
+       element != index_.end() && element->first < Key{inode.inode_id, run.end}; ++element) {
+    if (Block& block = *element->second; block.tag == tag && copy_to_disk(block)) {
+      size_bytes += block.data.size();
+    }
+  }
+  return size_bytes;
+}
+
+bool BlockCache::copy_to_disk(Block& block) {
   const disk_cache::RecordKey key{get_record_name(block.key.inode_id, block.tag),
                                   block.key.position};
   if (disk_cache_ == nullptr || disk_cache_->has_record(key)) {
-    return;
+    block.was_on_disk = disk_cache_ != nullptr;
+    return false;
   }
   // The length of a record becomes `stored_length`. The server stores each byte that is not 0.
   const std::string_view data = block.data;
   const uint64_t length_bytes =
       block.stored_length + (data.substr(block.stored_length).find_last_not_of('\0') + 1);
-  disk_cache_->put_record(key, data.substr(0, length_bytes), get_retention(block.tag));
+  block.was_on_disk =
+      disk_cache_->put_record(key, data.substr(0, length_bytes), get_retention(block.tag));
+  return true;
 }
 
 void BlockCache::invalidate_copies(InodeId inode_id, const BlockRun& run) {
@@ -364,7 +383,7 @@ void BlockCache::evict_blocks(uint64_t limit_bytes, Sequence sealed_sequence) {
     unused_prefetches_.clear();
   }
   for (auto next = blocks_.begin(); get_memory_bytes() > limit_bytes && next != blocks_.end();) {
-    const Block& block = *next++;
+    Block& block = *next++;
     if (block.write_sequence > sealed_sequence) {
       continue;
     }

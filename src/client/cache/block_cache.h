@@ -100,6 +100,9 @@ class BlockCache {
   void copy_blocks(const std::vector<VersionedBlock>& sources,
                    disk_cache::DiskCache::ReadCallback on_copied) const;
 
+  // Writes the blocks of `run` that are only in memory to the disk cache. Returns their size.
+  uint64_t copy_blocks_to_disk(const Inode& inode, const BlockRun& run);
+
   void handle_commit(Sequence committed_sequence);
   // Leaves only committed versions in the disk cache.
   void end_session(Sequence committed_sequence);
@@ -118,6 +121,7 @@ class BlockCache {
     uint64_t stored_length = 0;
     Sequence write_sequence = 0;
     bool is_prefetched = false;  // And not used yet.
+    bool was_on_disk = false;    // With this tag.
   };
   // A file whose blocks have the constant tag.
   struct ChangedFile {
@@ -147,7 +151,8 @@ class BlockCache {
   void finish_change(InodeId inode_id);
   void forget_change(InodeId inode_id);
   void replace_tag(InodeId inode_id, const DataVersion& old_tag, const DataVersion& new_tag);
-  void copy_to_disk(const Block& block);
+  // Returns whether the disk cache lacked the block.
+  bool copy_to_disk(Block& block);
   [[nodiscard]] uint64_t get_hint_bytes() const;
   static uint64_t get_cost_bytes(const Block& block);
 

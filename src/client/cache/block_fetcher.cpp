@@ -110,6 +110,22 @@ void BlockFetcher::collect_requests(InodeId inode_id, const BlockRun& run,
                        });
 }
 
+void BlockFetcher::copy_blocks_to_disk(const Inode& inode, const BlockRun& run,
+                                       std::vector<SharedOutcome>& outcomes) {
+  const uint64_t size_bytes = blocks_.copy_blocks_to_disk(inode, run);
+  if (size_bytes == 0) {
+    return;
+  }
+  in_flight_bytes_ += size_bytes;
+  const auto outcome = std::make_shared<RequestOutcome>();
+  outcomes.push_back(outcome);
+  disk_cache_->flush_writes(lifetime_.guard_callback([this, size_bytes, outcome] {
+    in_flight_bytes_ -= size_bytes;
+    outcome->finish();
+    context_.retry_operations();
+  }));
+}
+
 uint64_t BlockFetcher::get_unused_budget_bytes() const {
   const uint64_t budget_bytes = get_cache_capacity(context_).prefetch_bytes;
   return budget_bytes - std::min(budget_bytes, in_flight_bytes_);

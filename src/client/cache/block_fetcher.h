@@ -35,6 +35,10 @@ class BlockFetcher {
   // Appends the requests in flight for the blocks in `run`.
   void collect_requests(InodeId inode_id, const BlockRun& run,
                         std::vector<SharedOutcome>& outcomes) const;
+  // Writes the blocks in `run` that are only in memory to the disk cache, and appends that write.
+  // It counts as data in flight.
+  void copy_blocks_to_disk(const Inode& inode, const BlockRun& run,
+                           std::vector<SharedOutcome>& outcomes);
 
   [[nodiscard]] bool has_block(const Inode& inode, uint64_t block_index) const {
     return blocks_.has_block(inode, block_index);

@@ -312,6 +312,9 @@ void OperationAttempt::request_ranges(std::span<const DataRange> ranges) {
   for (const DataRange& range : ranges) {
     if (const Result<Inode*> file = get_regular_file(range.inode_id);
         file && session_->rights.may_read((*file)->access)) {
+      session_->fetcher.copy_blocks_to_disk(
+          **file, {range.offset / kBlockBytes, get_block_count(range.offset + range.size_bytes)},
+          state_.block_requests);
       builder.add_missing_blocks(**file, range.offset / kBlockBytes,
                                  range.offset + range.size_bytes);
     }
