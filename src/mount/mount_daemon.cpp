@@ -182,6 +182,7 @@ Result<void> MountDaemon::start_client() {
   ASSIGN_OR_RETURN(client::ClientOptions client_options, make_client_options());
   net::NetworkNodeOptions network_options = options_.network;
   network_options.bulk_thread_count = budget_.bulk_thread_count;
+  network_options.revocation_path = state_.get_path() / "revocations";
   ASSIGN_OR_RETURN(network_, net::NetworkNode::create(network_options));
   runtime_ = &network_->create_runtime(0);
   ASSIGN_OR_RETURN(fuse::FuseChannelOptions channel_options, make_channel_options());

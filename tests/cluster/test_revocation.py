@@ -84,7 +84,9 @@ def test_revoke_fails_until_the_revocation_file_is_writable(start_cluster):
 
 
 def test_a_remount_refuses_a_revoked_server(start_cluster):
-    cluster = start_cluster(servers=1, shards=1, edges=0, mounts=1, lease="4s")
+    cluster = start_cluster(
+        servers=1, shards=1, edges=0, mounts=1, mount_options="connect_timeout=15s"
+    )
     authority, credentials = cluster.directory / "authority", cluster.directory / "credentials"
     issue_credential(authority, "stolen", "--role", "server")
     credential_id = list_credentials(authority)["stolen"]["credential_id"]
