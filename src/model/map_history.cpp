@@ -42,4 +42,16 @@ bool have_diverged(const proto::ClusterMap& map, const proto::ClusterMap& other)
            may_follow_from(newer, older.origins(0).first_version(), older.origins(0).origin_id()));
 }
 
+uint64_t find_diverged_version(const proto::ClusterMap& map, const proto::ClusterMap& other) {
+  const auto find_own_version = [](const proto::ClusterMap& left, const proto::ClusterMap& right) {
+    const auto origin = std::ranges::find_if(left.origins(), [&](const proto::MapOrigin& entry) {
+      return !may_follow_from(right, entry.first_version(), entry.origin_id());
+    });
+    return origin == left.origins().end() ? UINT64_MAX : origin->first_version();
+  };
+  return have_diverged(map, other)
+             ? std::min(find_own_version(map, other), find_own_version(other, map))
+             : 0;
+}
+
 }  // namespace epochfs

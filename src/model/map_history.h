@@ -21,5 +21,8 @@ void add_map_origin(proto::ClusterMap& map, uint64_t random_number);
 
 // Whether neither map can follow from the other.
 [[nodiscard]] bool have_diverged(const proto::ClusterMap& map, const proto::ClusterMap& other);
+// Returns the first version in which such maps differ, or 0 if they have not diverged.
+[[nodiscard]] uint64_t find_diverged_version(const proto::ClusterMap& map,
+                                             const proto::ClusterMap& other);
 
 }  // namespace epochfs

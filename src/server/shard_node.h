@@ -25,8 +25,11 @@ struct ShardNodeOptions {
   proto::ClusterMap file_map;     // Of the cluster file.
   // Receives each valid, committed map that the node sees and that is newer than `cluster_map`.
   std::function<void(const proto::ClusterMap&)> on_newer_map;
-  // Shared by the server's nodes. Set while the root shard's leader has a map of another history.
-  std::shared_ptr<std::atomic<bool>> is_excluded = std::make_shared<std::atomic<bool>>(false);
+  // Shared by the server's nodes. Not 0 if the latest probe came from a leader whose history
+  // differs from this map version on. Either history may be the abandoned one, so the server does
+  // not pass its own on to a peer that could still join both.
+  std::shared_ptr<std::atomic<uint64_t>> disputed_map_version =
+      std::make_shared<std::atomic<uint64_t>>(0);
   ServerId server_id = 0;
   ShardId shard_id = 0;
   // What this server can store for all its shards together, after the reserve for logs and

@@ -27,7 +27,8 @@ void offer_cluster_map(const ShardNodeOptions& options, const proto::ClusterMap&
 
 void send_newer_map(const ShardNodeOptions& options, uint64_t known_version,
                     const Requester& requester) {
-  if (options.cluster_map.version() > known_version && !*options.is_excluded) {
+  if (options.cluster_map.version() > known_version &&
+      known_version >= *options.disputed_map_version) {
     proto::Message message;
     *message.mutable_cluster_map() = options.cluster_map;
     requester.send_notification(std::move(message));
@@ -43,7 +44,7 @@ bool exchange_cluster_map(const ShardNodeOptions& options, const proto::Message&
   } else if (is_from_server && message.has_server_probe()) {
     // Such a server has bootstrapped groups of its own, so it must stay down and get no replica.
     const proto::ClusterMap& map = message.server_probe().cluster_map();
-    *options.is_excluded = have_diverged(map, options.cluster_map);
+    *options.disputed_map_version = find_diverged_version(map, options.cluster_map);
     if (const char* conflict =
             message.server_probe().has_cluster_map() ? find_map_conflict(options, map) : nullptr) {
       spdlog::error(
@@ -62,7 +63,9 @@ bool exchange_cluster_map(const ShardNodeOptions& options, const proto::Message&
     report.set_capacity_bytes(options.server_capacity_bytes);
   } else {
     if (is_from_server && message.has_replica_hello()) {
-      offer_cluster_map(options, message.replica_hello().cluster_map());
+      if (options.cluster_map.version() >= message.replica_hello().disputed_map_version()) {
+        offer_cluster_map(options, message.replica_hello().cluster_map());
+      }
       send_newer_map(options, message.replica_hello().cluster_map().version(), requester);
     }
     return false;

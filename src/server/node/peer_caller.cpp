@@ -51,6 +51,7 @@ proto::PeerHello PeerCaller::make_hello(ShardId shard_id) const {
   proto::PeerHello hello;
   hello.set_shard_id(context_.get_shard_id());
   hello.set_term(context_.get_term());
+  *hello.mutable_cluster_map() = context_.get_cluster_map();
   if (std::optional<proto::HistoryPosition> position = history_.find_peer_position(shard_id)) {
     *hello.mutable_observed_position() = *std::move(position);
   }

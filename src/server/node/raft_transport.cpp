@@ -10,9 +10,7 @@
 namespace epochfs::server {
 
 void RaftTransport::send_message(ServerId destination, proto::RaftMessage raft_message) {
-  // A peer with an empty disk would adopt the history of an excluded server.
-  if (*options_.is_excluded ||
-      std::cmp_greater_equal(destination, options_.cluster_map.server_addresses_size())) {
+  if (std::cmp_greater_equal(destination, options_.cluster_map.server_addresses_size())) {
     return;
   }
   Connection& connection = get_connection({destination, raft::is_bulk_message(raft_message)});
@@ -44,6 +42,7 @@ void RaftTransport::announce_disk_state(const DiskState& disk) {
 }
 
 void RaftTransport::announce_cluster_map() {
+  disputed_map_version_ = *options_.disputed_map_version;
   for (const auto& [key, connection] : connections_) {
     if (connection != nullptr) {
       send_hello(*connection);
@@ -58,6 +57,7 @@ void RaftTransport::send_hello(Connection& connection) const {
   hello.set_server_capacity_bytes(options_.server_capacity_bytes);
   hello.set_max_format_version(kLatestFormatVersion);
   *hello.mutable_cluster_map() = options_.cluster_map;
+  hello.set_disputed_map_version(disputed_map_version_);
   if (disk_) {
     hello.set_disk_headroom_bytes(disk_->headroom_bytes);
     hello.set_is_freeing_disk_space(disk_->is_freeing_space);
@@ -66,6 +66,9 @@ void RaftTransport::send_hello(Connection& connection) const {
 }
 
 Connection& RaftTransport::get_connection(ConnectionKey key) {
+  if (disputed_map_version_ != *options_.disputed_map_version) {
+    announce_cluster_map();
+  }
   const auto [destination, is_bulk] = key;
   std::unique_ptr<Connection>& connection = connections_[key];
   if (connection == nullptr) {

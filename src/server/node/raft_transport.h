@@ -37,6 +37,7 @@ class RaftTransport {
   Runtime& runtime_;
   const ShardNodeOptions& options_;
   std::optional<DiskState> disk_;
+  uint64_t disputed_map_version_ = 0;  // As announced.
   std::map<ConnectionKey, std::unique_ptr<Connection>> connections_;
 };
 

@@ -11,6 +11,7 @@
 
 #include "base/probe.h"
 #include "model/cluster_map.h"
+#include "model/map_history.h"
 #include "raft/membership.h"
 #include "raft/replica.h"
 #include "runtime/timer.h"
@@ -68,6 +69,20 @@ Result<void> check_administrator(const storage::KeyValueReader& store,
   return {};
 }
 
+// Two histories can each have a leader of one shard, unless they place it on the same servers. In
+// that case its disks are copies from different times, and the shards have no other counterpart.
+bool is_foreign_leader(const ShardNodeOptions& options, const proto::PeerHello& hello) {
+  const proto::ClusterMap& map = options.cluster_map;
+  const proto::ClusterMap& other_map = hello.cluster_map();
+  const auto has_same_hosts = [&](ShardId shard_id) {
+    return shard_id < std::min(count_placements(map), count_placements(other_map)) &&
+           std::ranges::is_permutation(list_host_ids(get_placement(map, shard_id)),
+                                       list_host_ids(get_placement(other_map, shard_id)));
+  };
+  return hello.has_cluster_map() && have_diverged(map, other_map) &&
+         !(has_same_hosts(hello.shard_id()) && has_same_hosts(options.shard_id));
+}
+
 // Accepts connections and routes their messages to the replica, or to the services of its term.
 class RoutingShardNode final : public ShardNode {
  public:
@@ -111,7 +126,7 @@ class RoutingShardNode final : public ShardNode {
     replica_->set_absence_delay(get_absence_delay(options_));
     transport_.announce_cluster_map();
     for (const auto& [connection_id, inbound] : connections_) {
-      if (inbound->replica_server_id) {
+      if (inbound->replica_server_id || inbound->hello.disputed_map_version() != 0) {
         send_newer_map(options_, previous_version, Requester(inbound, 0));
         admit_replica(*inbound);
       }
@@ -306,6 +321,8 @@ class RoutingShardNode final : public ShardNode {
       store_.handle_check_request(message.replica_check_request(), requester);
     } else if (term_ == nullptr || (message.has_open_session() && !term_->is_open())) {
       send_not_leader(options_, make_leader_hint(), requester);
+    } else if (is_foreign_leader(options_, message.peer_request().hello())) {
+      send_not_leader(options_, {}, requester);
     } else if (admit_to_term(*inbound, requester)) {
       if (message.has_peer_request()) {
         term_->handle_peer_message(std::move(*message.mutable_peer_request()), requester);
@@ -368,6 +385,10 @@ class RoutingShardNode final : public ShardNode {
     if (std::max(hello.max_format_version(), kUnreportedFormatVersion) <
         get_format_version(options_.cluster_map)) {
       return "its release cannot read the cluster's format version; upgrade it";
+    }
+    if (options_.cluster_map.version() < hello.disputed_map_version()) {
+      return "a leader of shard 0 has another history than that server. Stop the servers with "
+             "the abandoned history, and restart the others";
     }
     return hello.has_cluster_map() ? find_map_conflict(options_, hello.cluster_map()) : nullptr;
   }
