@@ -10,6 +10,11 @@
 namespace epochfs {
 namespace {
 
+std::string_view get_acl_value(const proto::Access& access) {
+  const proto::ExtendedAttribute* acl = find_extended_attribute(access, kAccessAclName);
+  return acl != nullptr ? acl->value() : std::string_view();
+}
+
 // Whom an object grants one set of permission bits. An entry for the user decides alone. Otherwise
 // one granting group suffices, and `is_granted_to_others` applies only without a matching group.
 struct Grants {
@@ -52,6 +57,10 @@ struct Grants {
 
 bool grants_to_more_users(const proto::Access& access, const proto::Access& other,
                           uint32_t permission_bits) {
+  if (access.mode() == other.mode() && access.user_id() == other.user_id() &&
+      access.group_id() == other.group_id() && get_acl_value(access) == get_acl_value(other)) {
+    return false;
+  }
   const Grants grants(access, permission_bits);
   const Grants other_grants(other, permission_bits);
   const auto is_user_added = [&](const auto& entry) {

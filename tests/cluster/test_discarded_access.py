@@ -110,25 +110,36 @@ def open_as_user(name, directory):
 
 
 @needs_root
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="bug 31: the parent stays")
-def test_a_parent_that_a_lost_move_made_reachable_gives_no_access(start_cluster, open_descriptor):
+def test_a_parent_that_a_lost_change_made_reachable_gives_no_access(start_cluster, open_descriptor):
     cluster = start_cluster(servers=1, edges=0, rtt="2ms", lease="4s", mount_options="close=async")
     mount = cluster.mounts[0]
     (mount / "closed").mkdir(0o700)
-    (mount / "closed/parent").mkdir()
-    (mount / "closed/parent/file").write_bytes(SECRET)
+    names = ["target", "opened"]
+    for name in [*names, "unaffected"]:
+        (mount / "closed" / name / "middle/inner").mkdir(0o700, parents=True)
+        (mount / "closed" / name / "file").write_bytes(SECRET)
     (mount / "entered").mkdir()
-    entered = open_descriptor(mount / "entered", os.O_PATH)
+    entered = [
+        open_descriptor(mount / path, os.O_PATH)
+        for path in ("entered", "closed/opened/middle/inner")
+    ]
+    unaffected = open_descriptor(mount / "closed/unaffected", os.O_PATH)
     cluster.flush(0)
     cluster.partition("mount-0")
-    os.truncate(mount / "closed/parent/file", 0)
-    (mount / "entered").rename(mount / "closed/parent/entered")
+    for name in names:
+        os.truncate(mount / "closed" / name / "file", 0)
+    (mount / "entered").rename(mount / "closed/target/middle/entered")
+    (mount / "closed/opened/middle/inner").chmod(0o755)
+    (mount / "closed/unaffected/middle/inner").rename(mount / "closed/unaffected/inner")
     with ExitStack() as stack:
-        parent = open_as_user("..", entered)
-        stack.callback(os.close, parent)
-        assert (cluster.mounts[1] / "closed/parent/file").read_bytes() == SECRET
+        parents = [open_as_user("../..", directory) for directory in entered]
+        for parent in parents:
+            stack.callback(os.close, parent)
+        assert (cluster.mounts[1] / "closed/target/file").read_bytes() == SECRET
         cluster.heal()
         wait_until(lambda: cluster.get_status(0)["discarded"])
         run_epochfs("recover", mount)
-        with expect_errno(errno.EIO), open(open_as_user("file", parent), "rb") as file:
-            assert file.read() == SECRET
+        for parent in parents:
+            with expect_errno(errno.EIO):
+                os.close(open_as_user("file", parent))
+        os.close(open_as_user("file", unaffected))

@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
 #include <set>
+
+#include "model/access_comparison.h"
 
 namespace epochfs {
 namespace {
@@ -95,6 +98,39 @@ TEST(PosixAcl, DefaultAclReplacesTheUmask) {
   EXPECT_EQ(directory.acls[1].value(), default_value);
   EXPECT_EQ(derive_permissions(parent, proto::FILE_TYPE_SYMLINK, 0777, 077).mode, 0777);
   EXPECT_EQ(derive_permissions({}, proto::FILE_TYPE_REGULAR, 0666, 027).mode, 0640);
+}
+
+TEST(PosixAcl, ComparisonAgreesWithTheChecksOfAllIdentities) {
+  constexpr uint32_t kIdCount = 4;  // The last one has no entry.
+  std::seed_seq seed{1};
+  std::mt19937 generator(seed);
+  const auto draw_bits = [&] { return static_cast<uint16_t>(generator() % 8); };
+  const auto draw_id = [&] { return static_cast<uint32_t>(generator() % (kIdCount - 1)); };
+  const auto draw_access = [&] {
+    const std::string value = encode_entries({{ACL_USER_OBJ, draw_bits()},
+                                              {ACL_USER, draw_bits(), draw_id()},
+                                              {ACL_GROUP_OBJ, draw_bits()},
+                                              {ACL_GROUP, draw_bits(), draw_id()},
+                                              {ACL_MASK, draw_bits()},
+                                              {ACL_OTHER, draw_bits()}});
+    proto::Access access = make_access(PosixAcl::decode_value(value)->get_mode_bits(),
+                                       draw_id() == 0 ? kDefaultAclName : kAccessAclName, value);
+    access.set_user_id(draw_id());
+    access.set_group_id(draw_id());
+    return access;
+  };
+  for (int round = 0; round < 10000; ++round) {
+    const proto::Access access = draw_access();
+    const proto::Access other = draw_access();
+    const uint32_t permission_bits = draw_bits();
+    bool expected = false;
+    for (uint32_t identity = 0; identity < kIdCount << kIdCount; ++identity) {
+      const auto is_member = [=](uint32_t group_id) { return ((identity >> group_id) & 1U) != 0; };
+      expected |= is_access_granted(access, identity >> kIdCount, is_member, permission_bits) &&
+                  !is_access_granted(other, identity >> kIdCount, is_member, permission_bits);
+    }
+    ASSERT_EQ(grants_to_more_users(access, other, permission_bits), expected) << round;
+  }
 }
 
 }  // namespace

@@ -1,24 +1,25 @@
 #include "client/operation/discarded_changes.h"
 
-#include <string_view>
+#include <sys/stat.h>
+
 #include <utility>
 
-#include "model/posix_acl.h"
+#include "model/access_comparison.h"
 
 namespace epochfs::client {
 namespace {
 
-std::string_view get_acl_value(const proto::Access& access) {
-  const proto::ExtendedAttribute* acl = find_extended_attribute(access, kAccessAclName);
-  return acl != nullptr ? acl->value() : std::string_view();
+bool may_grant_more(const proto::Access& access, const proto::Access& other) {
+  for (uint32_t permission_bits = 1; permission_bits <= S_IRWXO; ++permission_bits) {
+    if (grants_to_more_users(access, other, permission_bits)) {
+      return true;
+    }
+  }
+  return (access.mode() & ~other.mode()) != 0 || access.user_id() != other.user_id() ||
+         access.group_id() != other.group_id();
 }
 
 }  // namespace
-
-bool may_grant_more(const proto::Access& access, const proto::Access& other) {
-  return (access.mode() & ~other.mode()) != 0 || access.user_id() != other.user_id() ||
-         access.group_id() != other.group_id() || get_acl_value(access) != get_acl_value(other);
-}
 
 DiscardedChanges::DiscardedChanges(const proto::ChangeSet& lost, std::string message)
     : error_{std::errc::io_error, std::move(message)} {

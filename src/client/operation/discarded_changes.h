@@ -10,9 +10,6 @@
 
 namespace epochfs::client {
 
-// Whether `access` may grant a permission that `other` does not.
-[[nodiscard]] bool may_grant_more(const proto::Access& access, const proto::Access& other);
-
 // What discarded epochs had changed. The kernel looks up names and checks permissions before it
 // sends a mutation. Unless those reads fail with EIO too, the writer's first error is ENOENT,
 // EEXIST or EACCES, which it may take for the state of its own making.

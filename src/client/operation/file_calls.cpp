@@ -2,6 +2,7 @@
 #include <optional>
 #include <utility>
 
+#include "client/operation/exposed_ancestors.h"
 #include "client/operation/extended_attributes.h"
 #include "client/operation/mutation.h"
 #include "client/operation/operation_attempt.h"
@@ -70,9 +71,7 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
   Mutation mutation = begin_mutation(check, costs);
   mutation.change_status(*inode);
   if (is_access_changed) {
-    if (may_grant_more(access, inode->access)) {
-      session_->record_access_grant(*inode);
-    }
+    record_permission_grants(*session_, *inode, access);
     inode->access = std::move(access);
     mutation.change_access(*inode);
   }

@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "client/operation/exposed_ancestors.h"
 #include "client/operation/extended_attributes.h"
 #include "client/operation/former_ancestors.h"
 #include "client/operation/mutation.h"
@@ -342,10 +343,12 @@ Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::strin
     mutation.remove_link(*target_parent, target_entry, *displaced);
     if (is_exchange) {
       mutation.add_link(*source_parent, source_entry, *displaced);
+      record_exposed_ancestor(*session_, *displaced, target_parent_id);
     }
     finish_removal(*session_, mutation, *target_parent, *displaced);
   }
   mutation.add_link(*target_parent, target_entry, *moved);
+  record_exposed_ancestor(*session_, *moved, source_parent_id);
   return finish_mutation(mutation);
 }
 
