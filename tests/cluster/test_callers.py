@@ -16,7 +16,14 @@ from uuid import uuid4
 import pytest
 from conftest import run_cluster
 from harness import TIMEOUT_SECONDS, list_mount_points, wait_until
-from posix_support import USER_ID, make_mount_command, make_user_command, needs_root, run_as_user
+from posix_support import (
+    FILE_CAPABILITY,
+    USER_ID,
+    make_mount_command,
+    make_user_command,
+    needs_root,
+    run_as_user,
+)
 
 GROUP_ID = 4400
 
@@ -297,7 +304,6 @@ def test_one_of_two_equal_renames_succeeds(
 
 
 @needs_root
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="bug 42: unknown capabilities")
 def test_a_hidden_user_0_without_capabilities_lists_no_trusted_attribute(
     shared_cluster, directories, tmp_path
 ):
@@ -306,8 +312,40 @@ def test_a_hidden_user_0_without_capabilities_lists_no_trusted_attribute(
     command = [*prefix, "/usr/bin/python3", "-Ic", "import os; print(os.listxattr('.'))"]
     with mount_in_pid_namespace(shared_cluster, tmp_path / "mount") as mount:
         output = subprocess.check_output(command, cwd=mount / directories[0].name, text=True)
-    if "trusted.name" in output:
-        pytest.fail(f"listxattr returned {output}")
+    assert output == "[]\n"
+
+
+@needs_root
+def test_a_hidden_user_0_without_capabilities_keeps_no_set_id_bit(
+    shared_cluster, directories, tmp_path
+):
+    path = directories[0] / "file"
+    path.write_bytes(b"data")
+    prefix = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"]
+    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount") as mount:
+        for script in [
+            "truncate -s 1 file",
+            ": >file",
+            "echo 1<>file",
+            "echo >>file",
+            "fallocate -l 9 file",
+        ]:
+            path.chmod(0o6755)
+            subprocess.run(
+                [*prefix, "sh", "-c", script], cwd=mount / directories[0].name, check=True
+            )
+            assert path.stat().st_mode & 0o7777 == 0o755, script
+
+
+@needs_root
+def test_a_refused_chown_keeps_the_file_capabilities(directories):
+    path = directories[0] / "file"
+    path.touch()
+    path.chmod(0o4755)
+    os.setxattr(path, "security.capability", FILE_CAPABILITY)
+    script = """/usr/bin/python3 -Ic 'import os; os.chown("file", -1, -1)'"""
+    assert "Operation not permitted" in run_as_user(directories[0], script).stderr
+    assert os.getxattr(path, "security.capability") == FILE_CAPABILITY
 
 
 @needs_root

@@ -87,11 +87,11 @@ struct DataWriter {
       ASSIGN_OR_RETURN(is_append, append_detector.detect_append(request, operation));
     }
     client::WriteOptions options{.is_append = is_append};
-    // The kernel sets its flag only for a direct write.
+    // The kernel sets its flag only for a direct write. It precedes a cached one with a SETATTR.
     if (clears_set_id_bits || request.kind == RequestKind::kCachedWrite) {
       ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(request.file_id));
       if (const uint32_t bits = request.caller.get_set_id_bits_to_clear(*access);
-          bits != 0 && (clears_set_id_bits || !request.caller.has_capability(CAP_FSETID))) {
+          bits != 0 && (clears_set_id_bits || !request.caller.may_have_capability(CAP_FSETID))) {
         options.mode_bits_to_clear = bits;
       }
     }

@@ -142,6 +142,19 @@ Result<void> change_acl(FuseRequest& request, client::Operation& operation, Inod
   return reply_with_success(request);
 }
 
+// A chown of a set-id file changes its mode, and so needs the owner. The kernel leaves that check
+// to the SETATTR, but removes the capabilities first.
+Result<void> check_capability_removal(FuseRequest& request, const proto::Access& access) {
+  const Caller& caller = request.caller;
+  if (request.is_replayed || caller.get_set_id_bits_to_clear(access) == 0 ||
+      caller.is_owner(access)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const SystemCall call,
+                   get_adapter(request.handle).get_coherence().read_system_call(request));
+  return call.is_chown ? caller.check_changes(access, {.mode = access.mode()}) : Result<void>();
+}
+
 // Removes the attribute if `value` is absent.
 void change_attribute(fuse_req_t handle, InodeId inode_id, const char* raw_name,
                       std::optional<std::string> value, int flags) {
@@ -165,6 +178,9 @@ void change_attribute(fuse_req_t handle, InodeId inode_id, const char* raw_name,
         if ((flags & (exists ? XATTR_CREATE : XATTR_REPLACE)) != 0) {
           return make_error(exists ? std::errc::file_exists : std::errc::no_message_available,
                             "extended attribute {:?} conflicts with flags={}", name, flags);
+        }
+        if (name == kCapabilityName && !value) {
+          RETURN_IF_ERROR(check_capability_removal(request, *access));
         }
         return apply_changes(request, operation, inode_id,
                              {.extended_attribute = client::ExtendedAttributeChange{name, value}});

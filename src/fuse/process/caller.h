@@ -56,7 +56,9 @@ class Caller {
   [[nodiscard]] tl::unexpected<Error> make_unconfirmed_error() const;
   [[nodiscard]] bool is_owner(const proto::Access& access) const;
   // Whether the thread has the capability in the user namespace of this process.
+  // The two differ for user 0 outside its PID namespace.
   [[nodiscard]] bool has_capability(int capability) const;
+  [[nodiscard]] bool may_have_capability(int capability) const;
   [[nodiscard]] bool may_search_all_directories() const;
   // False if the thread is in another PID namespace, or if the kernel acts for it with other
   // credentials, as overlayfs does.
