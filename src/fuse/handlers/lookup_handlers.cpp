@@ -3,6 +3,8 @@
 #include <absl/functional/function_ref.h>
 #include <unistd.h>
 
+#include <cerrno>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -171,7 +173,30 @@ void handle_releasedir(fuse_req_t handle, fuse_ino_t directory_id, fuse_file_inf
   fuse_reply_err(handle, 0);
 }
 
+// The kernel looks up "." and ".." only to open a file handle. It reports each error as ESTALE.
+Result<void> look_up_handle(InodeId inode_id, bool is_parent_lookup, FuseRequest& request,
+                            client::Operation& operation) {
+  if (is_parent_lookup) {
+    ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+    if (access->parent_ids().empty()) {
+      return make_error(std::errc{ESTALE}, "directory_id={} was removed", inode_id);
+    }
+    inode_id = access->parent_ids(0);
+  }
+  ASSIGN_OR_RETURN(
+      const EntryReply reply,
+      get_adapter(request.handle).get_coherence().look_up_inode(request, operation, inode_id));
+  const fuse_entry_param entry = prepare_entry_reply(request, reply);
+  fuse_reply_entry(request.handle, &entry);
+  return {};
+}
+
 void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
+  if (const std::string_view text = name; text == "." || text == "..") {
+    get_adapter(handle).run_request(handle,
+                                    std::bind_front(look_up_handle, parent_id, text == ".."));
+    return;
+  }
   get_adapter(handle).run_request(
       handle,
       [parent_id, name = std::string(name)](FuseRequest& request,
