@@ -10,11 +10,14 @@ namespace {
 
 // A thread that is preempted for longer uses old permissions on a local file system too.
 constexpr Duration kMaxPreemptionDuration = std::chrono::seconds(10);
+// These bound the memory while a request waits for long. A lost record only repeats a check.
+constexpr uint64_t kChecksPerSweep = 32768;
+constexpr size_t kMaxSearchedIdCount = 4096;
 
 void expire_records(auto& records) {
-  absl::erase_if(records, [](const auto& entry) { return entry.second.precedes_idle_time; });
+  absl::erase_if(records, [](const auto& entry) { return entry.second.precedes_sweep; });
   for (auto& entry : records) {
-    entry.second.precedes_idle_time = true;
+    entry.second.precedes_sweep = true;
   }
   records.rehash(0);
 }
@@ -48,9 +51,9 @@ void RecalledAncestors::add_directory(InodeId directory_id, InodeId parent_id,
   const auto acl = acl_values_.find(directory_id);
   const FormerState state{parent_id, attributes, acl == acl_values_.end() ? "" : acl->second};
   Directory& directory = directories_[directory_id];
-  directory.check_sequences.clear();
+  directory.checks.clear();
   directory.recall_sequence = sequence;
-  directory.precedes_idle_time = false;
+  directory.precedes_sweep = false;
   if (std::ranges::count(directory.former_states, state) == 0) {
     directory.former_states.push_back(state);
   }
@@ -81,8 +84,8 @@ bool RecalledAncestors::record_request(InodeId directory_id, CallerId caller_id,
   if (arrival_sequence <= directory.recall_sequence) {
     directory.waiting_caller_ids.insert(caller_id);
   }
-  const auto check = directory.check_sequences.find(caller_id);
-  return check == directory.check_sequences.end() || arrival_sequence <= check->second;
+  const auto check = directory.checks.find(caller_id);
+  return check == directory.checks.end() || arrival_sequence <= check->second.sequence;
 }
 
 bool RecalledAncestors::has_waited(InodeId directory_id, CallerId caller_id) const {
@@ -92,9 +95,33 @@ bool RecalledAncestors::has_waited(InodeId directory_id, CallerId caller_id) con
 }
 
 void RecalledAncestors::record_check(InodeId directory_id, CallerId caller_id, uint64_t sequence) {
-  if (const auto directory = directories_.find(directory_id); directory != directories_.end()) {
-    directory->second.check_sequences[caller_id] = sequence;
-    directory->second.waiting_caller_ids.erase(caller_id);
+  const auto directory = directories_.find(directory_id);
+  if (directory == directories_.end()) {
+    return;
+  }
+  directory->second.waiting_caller_ids.erase(caller_id);
+  if (directory->second.checks.insert_or_assign(caller_id, Check{sequence}).second &&
+      ++check_count_ % kChecksPerSweep == 0) {
+    for (auto& entry : directories_) {
+      expire_records(entry.second.checks);
+    }
+    expire_records(walks_);
+  }
+}
+
+void RecalledAncestors::record_lookup(CallerId caller_id, InodeId parent_id,
+                                      InodeId found_directory_id) {
+  Walk* walk = find_walk(caller_id);
+  if (walk == nullptr) {
+    return;
+  }
+  walk->replaced_key.reset();
+  if (walk->restart &&
+      walk->restart->searched_ids.size() + walk->restart->found_ids.size() < kMaxSearchedIdCount) {
+    walk->restart->searched_ids.insert(parent_id);
+    walk->restart->found_ids.insert(found_directory_id);
+  } else {
+    walks_.erase(caller_id);
   }
 }
 
@@ -105,7 +132,7 @@ RecalledAncestors::Walk* RecalledAncestors::find_walk(CallerId caller_id) {
 
 RecalledAncestors::Walk& RecalledAncestors::add_walk(CallerId caller_id) {
   Walk& walk = walks_[caller_id];
-  walk.precedes_idle_time = false;
+  walk.precedes_sweep = false;
   return walk;
 }
 

@@ -50,7 +50,7 @@ class RecalledAncestors {
   struct Walk {
     std::optional<Restart> restart;
     std::optional<Key> replaced_key;  // Its last lookup there has invalidated the dentry.
-    bool precedes_idle_time = false;
+    bool precedes_sweep = false;
   };
 
   // Reports the access ACL that the kernel uses for a directory, until forget_directory.
@@ -74,23 +74,30 @@ class RecalledAncestors {
   // The requests of the caller that arrive after `sequence` need no check.
   void record_check(InodeId directory_id, CallerId caller_id, uint64_t sequence);
 
+  void record_lookup(CallerId caller_id, InodeId parent_id, InodeId found_directory_id);
   // Each result is valid until the next call of a non-const method.
   [[nodiscard]] Walk* find_walk(CallerId caller_id);
   [[nodiscard]] Walk& add_walk(CallerId caller_id);
 
  private:
+  struct Check {
+    uint64_t sequence = 0;
+    bool precedes_sweep = false;
+  };
+
   struct Directory {
     std::vector<FormerState> former_states;
-    absl::flat_hash_map<CallerId, uint64_t> check_sequences;
+    absl::flat_hash_map<CallerId, Check> checks;
     absl::flat_hash_set<CallerId> waiting_caller_ids;
     uint64_t recall_sequence = 0;
-    bool precedes_idle_time = false;
+    bool precedes_sweep = false;
   };
 
   absl::flat_hash_map<InodeId, Directory> directories_;
   absl::flat_hash_map<CallerId, Walk> walks_;
   absl::flat_hash_map<InodeId, std::string> acl_values_;
   TimePoint idle_time_;
+  uint64_t check_count_ = 0;
 };
 
 }  // namespace epochfs::fuse

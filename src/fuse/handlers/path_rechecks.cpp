@@ -288,15 +288,8 @@ Result<void> recheck_lookup_path(FuseRequest& request, client::Operation& operat
 void record_lookup_step(const FuseRequest& request, InodeId parent_id, std::string_view name,
                         InodeId old_child_id, const std::optional<client::InodeView>& child) {
   RecalledAncestors& recalled = get_recalled_ancestors(request);
-  if (RecalledAncestors::Walk* walk = recalled.find_walk(get_caller_id(request))) {
-    walk->replaced_key.reset();
-    if (walk->restart && !walk->restart->paths.empty()) {
-      walk->restart->searched_ids.insert(parent_id);
-      if (child && child->access->type() == proto::FILE_TYPE_DIRECTORY) {
-        walk->restart->found_ids.insert(child->inode_id);
-      }
-    }
-  }
+  const bool is_directory = child && child->access->type() == proto::FILE_TYPE_DIRECTORY;
+  recalled.record_lookup(get_caller_id(request), parent_id, is_directory ? child->inode_id : 0);
   if (recalled.is_empty() || !child) {
     return;
   }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <chrono>
 
@@ -66,6 +67,13 @@ void RequestRunner::fail_requests_for_inodes(const absl::btree_set<InodeId>& ino
       fail_request(entry.second, code);
     }
   }
+}
+
+uint64_t RequestRunner::get_last_held_sequence() const {
+  const auto last =
+      std::find_if(held_requests_.rbegin(), held_requests_.rend(),
+                   [](const auto& entry) { return !entry.second->is_cancelled_by_any_signal; });
+  return last == held_requests_.rend() ? 0 : last->first;
 }
 
 // libfuse holds the lock of the request during this call, so the reply is left to a task.

@@ -65,10 +65,8 @@ class RequestRunner {
   void hold_request(const FuseRequestPointer& request);
   void fail_all_requests(std::errc code);
   void fail_requests_for_inodes(const absl::btree_set<InodeId>& inode_ids, std::errc code);
-  // Returns the highest `arrival_sequence` of a held request, or 0.
-  [[nodiscard]] uint64_t get_last_held_sequence() const {
-    return held_requests_.empty() ? 0 : held_requests_.rbegin()->first;
-  }
+  // Returns the highest `arrival_sequence` of a held request that waits for no file lock, or 0.
+  [[nodiscard]] uint64_t get_last_held_sequence() const;
 
  private:
   static void handle_interrupt(fuse_req_t handle, void* runner);
