@@ -2,6 +2,7 @@
 
 import errno
 import json
+import mmap
 import os
 import signal
 import subprocess
@@ -161,6 +162,27 @@ def test_calls_below_a_closed_ancestor_fail(workstation):
 
         parent.chmod(0o755)
         assert (path / "new").read_text() == "secret"
+
+
+@needs_root
+def test_a_store_below_a_closed_ancestor_faults(workstation):
+    cluster, _ = workstation
+    parent = cluster.mounts[0] / "parent"
+    parent.mkdir()
+    create_owned(parent / "file", 0, 0o666, "......")
+    with open(cluster.directory / "workstation/parent/file", "r+b") as file:
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            process_id = os.fork()
+            if process_id == 0:
+                try:
+                    signal.signal(signal.SIGBUS, signal.SIG_DFL)
+                    mapping[:] = b"before"
+                    parent.chmod(0o700)
+                    mapping[:] = b"after!"
+                finally:
+                    os._exit(0)
+            assert os.WTERMSIG(os.waitpid(process_id, 0)[1]) == signal.SIGBUS
+    assert (parent / "file").read_text() == "before"
 
 
 @needs_root

@@ -64,6 +64,38 @@ TEST_F(ReachedObject, IsNotWritableBeneathAClosedAncestorDespiteAnExclusiveLease
   }
 }
 
+TEST_F(ReachedObject, StaysUsableAfterAMoveBeneathSearchOnlyDirectoriesAndANewSession) {
+  commit_directory(0, "/home", 0711);
+  commit_directory(1, "/old", 0711);
+  commit_file(2, "/old/file", 0666, "data");
+  const InodeId other_id = commit_file(2, "/old/other", 0666, "secret");
+  const InodeId file_id = open_file("/old/file");
+  ASSERT_OK(owner.rename_path("/old/file", "/old/renamed"));
+  ASSERT_OK(owner.rename_path("/old", "/home/new"));
+  expire_session();
+  EXPECT_EQ(read_by_id(user, file_id), "data");
+  EXPECT_THAT(read_by_id(user, other_id), FailsWith(kEacces));
+  ASSERT_OK(owner.set_attributes("/home", {.mode = 0700}));
+  expire_session();
+  EXPECT_THAT(read_by_id(user, file_id), FailsWith(kEacces));
+}
+
+TEST_F(ReachedObject, IsWritableOnlyWhileOneOfItsLinksIsReachable) {
+  commit_directory(0, "/a", 0755);
+  commit_directory(0, "/a/inner", 0755);
+  commit_directory(1, "/b", 0755);
+  commit_file(2, "/a/inner/file", 0666);
+  ASSERT_OK(owner.link_file("/a/inner/file", "/b/file"));
+  const InodeId file_id = open_file("/b/file");
+  ASSERT_OK(write_by_id(user, file_id, "1"));
+  ASSERT_OK(owner.set_attributes("/a", {.mode = 0700}));
+  ASSERT_OK(write_by_id(user, file_id, "2"));
+  ASSERT_OK(owner.set_attributes("/b", {.mode = 0700}));
+  EXPECT_THAT(write_by_id(user, file_id, "3"), FailsWith(kEacces));
+  ASSERT_OK(owner.set_attributes("/b", {.mode = 0755}));
+  ASSERT_OK(write_by_id(user, file_id, "4"));
+}
+
 TEST_F(ReachedObject, IsReadableAfterItsUnlinkOnlyIfItWasReachableThen) {
   for (const char* directory : {"/open", "/closed", "/moved"}) {
     commit_directory(0, directory, 0755);
@@ -123,7 +155,7 @@ TEST_F(ReachedObject, IsReadableAfterItsUnlinkBeneathALargeAclThatAdmitsItsGroup
     acl.append(bytes.begin(), bytes.end());
   };
   add_entry(ACL_USER_OBJ, 7);
-  for (uint32_t user_id = 1000; user_id < 1300; ++user_id) {
+  for (uint32_t user_id = 1000; user_id < 9000; ++user_id) {
     add_entry(ACL_USER, 5, user_id);
   }
   add_entry(ACL_GROUP_OBJ, 5);
@@ -136,8 +168,7 @@ TEST_F(ReachedObject, IsReadableAfterItsUnlinkBeneathALargeAclThatAdmitsItsGroup
   commit_file(0, "/a/file", 0644, "public");
   const InodeId file_id = open_file("/a/file");
   ASSERT_OK(owner.unlink_file("/a/file"));
-  const bool is_readable = read_by_id(user, file_id).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable) << "bug 314", "bug 314");
+  EXPECT_EQ(read_by_id(user, file_id), "public");
 }
 
 }  // namespace

@@ -111,6 +111,9 @@ SharedOutcome LeaseAcquirer::acquire_shared_key(Key key, uint64_t priority) {
   *request.add_required() =
       make_lease(make_key_range(key.inode_id, key.position), proto::LEASE_MODE_SHARED);
   request.set_priority(priority);
+  if (std::optional<proto::LookupProof> proof = paths_.find_proof(key.inode_id)) {
+    *request.mutable_lookup_proof() = *std::move(proof);
+  }
   return send_request(get_shard_id(key.inode_id), std::move(request));
 }
 
@@ -376,6 +379,9 @@ void LeaseAcquirer::install_grant(const Request& request, proto::AcquireReply& r
   }
   cache_.install_grant(granted, request.required, *reply.mutable_objects());
   install_snapshots(request, reply);
+  for (const proto::LookupProof& proof : reply.lookup_proofs()) {
+    paths_.record_proof(proof);
+  }
   watches_.record_grant(reply);
 
   const TimePoint retry_time = context_.runtime.get_time() + kBackingRetryDelay;

@@ -15,6 +15,7 @@
 #include "client/lease/lease_needs.h"
 #include "client/lease/listing_snapshots.h"
 #include "client/lease/page_resolver.h"
+#include "client/lease/path_table.h"
 #include "client/lease/status_snapshots.h"
 #include "client/lease/watch_table.h"
 #include "client/link/shard_requester.h"
@@ -39,11 +40,12 @@ class LeaseAcquirer {
 
   LeaseAcquirer(SessionContext& context, ShardRequester& requester, const EpochPipeline& pipeline,
                 ObjectCache& cache, disk_cache::DiskCache* disk_cache,
-                shared_cache::CacheClient& office_cache)
+                shared_cache::CacheClient& office_cache, PathTable& paths)
       : context_(context),
         requester_(requester),
         pipeline_(pipeline),
         cache_(cache),
+        paths_(paths),
         prefetcher_(context, cache, std::bind_front(&LeaseAcquirer::send_prefetch, this)),
         planner_(context, cache, prefetcher_),
         pages_(office_cache, context.options.site_name,
@@ -131,6 +133,7 @@ class LeaseAcquirer {
   ShardRequester& requester_;
   const EpochPipeline& pipeline_;
   ObjectCache& cache_;
+  PathTable& paths_;
   TreePrefetcher prefetcher_;
   PrefetchPlanner planner_;
   PageResolver pages_;

@@ -49,6 +49,7 @@ struct LeaseNeeds {
   // Since then, the requests for the leases on the paths of `needs`; see PathTable.
   int path_request_count = 0;
   SharedOutcome path_request;
+  SharedOutcome reachability_request;  // See LeaseCheck::require_reachable_link.
   int listing_snapshot_count = 0;
   std::optional<TimePoint> start_time;  // Of the operation, once it has lacked a lease.
   Sequence blocking_sequence = 0;       // A pending mutation that has changed a needed key, or 0.

@@ -2,12 +2,34 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <vector>
+
 namespace epochfs::client {
 
 void PathTable::record_entry(InodeId child_id, Key entry_key) {
   entry_keys_[child_id] = entry_key;
-  // In a later task, because the caller of a lookup adds its reference afterwards.
-  if (entry_keys_.size() > pruning_size_ && !pruning_timer_.is_pending()) {
+  schedule_pruning();
+}
+
+void PathTable::record_proof(const proto::LookupProof& proof) {
+  proofs_[proof.inode_id()] = {proof.parent_id(), proof.token()};
+  schedule_pruning();
+}
+
+std::optional<proto::LookupProof> PathTable::find_proof(InodeId inode_id) const {
+  const auto entry = proofs_.find(inode_id);
+  if (entry == proofs_.end()) {
+    return std::nullopt;
+  }
+  proto::LookupProof proof;
+  proof.set_inode_id(inode_id);
+  proof.set_token(entry->second.token);
+  return proof;
+}
+
+// In a later task, because the caller of a lookup adds its reference afterwards.
+void PathTable::schedule_pruning() {
+  if (entry_keys_.size() + proofs_.size() > pruning_size_ && !pruning_timer_.is_pending()) {
     pruning_timer_.start_once(Duration::zero(), [this] { erase_unreferenced_paths(); });
   }
 }
@@ -29,21 +51,52 @@ std::optional<Key> PathTable::find_unleased_key(InodeId inode_id, const ObjectCa
       unleased_key = entry_key;
     }
   }
+  return unleased_key ? unleased_key : find_unleased_proven_key(inode_id, cache);
+}
+
+std::optional<Key> PathTable::find_unleased_proven_key(InodeId inode_id,
+                                                       const ObjectCache& cache) const {
+  std::optional<Key> unleased_key;
+  absl::flat_hash_set<InodeId> visited_ids;
+  while (visited_ids.insert(inode_id).second) {
+    if (const auto proof = proofs_.find(inode_id); proof != proofs_.end()) {
+      if (!is_readable(cache.get_mode({inode_id, kAccessPosition}))) {
+        unleased_key = Key{inode_id, kAccessPosition};
+      }
+      inode_id = proof->second.parent_id;
+    } else if (const auto entry = entry_keys_.find(inode_id); entry != entry_keys_.end()) {
+      inode_id = entry->second.inode_id;
+    }
+  }
   return unleased_key;
 }
 
 void PathTable::erase_unreferenced_paths() {
   absl::flat_hash_set<InodeId> ancestor_ids;
-  for (const auto& [inode_id, count] : references_) {
-    auto entry = entry_keys_.find(inode_id);
-    while (entry != entry_keys_.end() && ancestor_ids.insert(entry->second.inode_id).second) {
-      entry = entry_keys_.find(entry->second.inode_id);
+  std::vector<InodeId> unvisited_ids;
+  const auto add_ancestor = [&](InodeId inode_id) {
+    if (ancestor_ids.insert(inode_id).second) {
+      unvisited_ids.push_back(inode_id);
+    }
+  };
+  for (const auto& reference : references_) {
+    for (unvisited_ids.push_back(reference.first); !unvisited_ids.empty();) {
+      const InodeId inode_id = unvisited_ids.back();
+      unvisited_ids.pop_back();
+      if (const auto entry = entry_keys_.find(inode_id); entry != entry_keys_.end()) {
+        add_ancestor(entry->second.inode_id);
+      }
+      if (const auto proof = proofs_.find(inode_id); proof != proofs_.end()) {
+        add_ancestor(proof->second.parent_id);
+      }
     }
   }
-  absl::erase_if(entry_keys_, [&](const auto& entry) {
+  const auto is_unused = [&](const auto& entry) {
     return !references_.contains(entry.first) && !ancestor_ids.contains(entry.first);
-  });
-  pruning_size_ = kMinPruningSize + (entry_keys_.size() * 3 / 2);
+  };
+  absl::erase_if(entry_keys_, is_unused);
+  absl::erase_if(proofs_, is_unused);
+  pruning_size_ = kMinPruningSize + ((entry_keys_.size() + proofs_.size()) * 3 / 2);
 }
 
 }  // namespace epochfs::client

@@ -4,10 +4,12 @@
 
 #include <cstddef>
 #include <optional>
+#include <string>
 
 #include "client/cache/object_cache.h"
 #include "client/lease/reference_table.h"
 #include "model/credential_rights.h"
+#include "proto/shard.pb.h"
 #include "runtime/timer.h"
 
 namespace epochfs::client {
@@ -15,14 +17,17 @@ namespace epochfs::client {
 // The entries through which a restricted client has reached its referenced objects and their
 // ancestors. It outlives sessions.
 //
-// Beneath a directory that the credential may search but not list, a shard accepts only a current
-// lease as the proof of a lookup. Programs do not repeat their lookups, so the client must.
+// Beneath a directory that the credential may search but not list, a shard needs a current lease
+// on the name or on the object. Programs do not repeat their lookups, so the client must. If the
+// name has changed, a LookupProof gets the lease on the object.
 class PathTable {
  public:
   PathTable(Runtime& runtime, const ReferenceTable& references)
       : references_(references), pruning_timer_(runtime) {}
 
   void record_entry(InodeId child_id, Key entry_key);
+  void record_proof(const proto::LookupProof& proof);
+  [[nodiscard]] std::optional<proto::LookupProof> find_proof(InodeId inode_id) const;
   // Returns the highest key on the object's path that such a proof needs and that `cache` lacks.
   [[nodiscard]] std::optional<Key> find_unleased_key(InodeId inode_id, const ObjectCache& cache,
                                                      CredentialRights rights) const;
@@ -30,10 +35,19 @@ class PathTable {
  private:
   static constexpr size_t kMinPruningSize = 4096;
 
+  struct Proof {
+    InodeId parent_id = 0;
+    std::string token;
+  };
+
+  [[nodiscard]] std::optional<Key> find_unleased_proven_key(InodeId inode_id,
+                                                            const ObjectCache& cache) const;
+  void schedule_pruning();
   void erase_unreferenced_paths();
 
   const ReferenceTable& references_;
   absl::btree_map<InodeId, Key> entry_keys_;
+  absl::btree_map<InodeId, Proof> proofs_;
   size_t pruning_size_ = kMinPruningSize;
   Timer pruning_timer_;
 };

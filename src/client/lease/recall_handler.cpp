@@ -41,6 +41,18 @@ bool is_recalled(const proto::Recall& recall, Key key) {
       recall.limits(), [&](const proto::Lease& limit) { return get_range(limit).contains(key); });
 }
 
+bool drops_directory_access(const ObjectCache& cache, const proto::Recall& recall) {
+  bool is_dropped = false;
+  for (const proto::Lease& limit : recall.limits()) {
+    if (const KeyRange range = get_range(limit); !is_readable(limit.mode())) {
+      cache.visit_inodes(range, [&](const Inode& inode) {
+        is_dropped |= inode.is_directory() && range.contains(Key{inode.inode_id, kAccessPosition});
+      });
+    }
+  }
+  return is_dropped;
+}
+
 void remove_from_limits(const KeyRange& removed, proto::Recall& recall) {
   google::protobuf::RepeatedPtrField<proto::Lease> limits;
   for (const proto::Lease& limit : recall.limits()) {
@@ -175,6 +187,14 @@ void RecallHandler::apply_update(RecallIterator pending) {
 
 void RecallHandler::write_back_upper_cache(RecallIterator pending) {
   std::vector<KeyRange> ranges = list_nonexclusive_ranges(pending->recall);
+  // The directory may be closed next. A later store must fault, which checks the ancestors.
+  if (const auto& reservations = session_.cache.get_page_reservations();
+      session_.is_restricted && !reservations.empty() &&
+      drops_directory_access(session_.cache, pending->recall)) {
+    for (const auto& entry : reservations) {
+      ranges.push_back(make_object_range(entry.first));
+    }
+  }
   if (ranges.empty() || session_.upper_cache == nullptr ||
       !session_.upper_cache->write_back_ranges(
           ranges, lifetime_.guard_callback([this, pending] { stop_using_leases(pending); }))) {

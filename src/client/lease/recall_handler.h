@@ -36,6 +36,7 @@ class RecallHandler {
     UpperCache* upper_cache = nullptr;
     DeferralPredicate should_defer;
     Task retry_all_operations;
+    bool is_restricted = false;  // Of the credential.
   };
 
   explicit RecallHandler(Dependencies dependencies)

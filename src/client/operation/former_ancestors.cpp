@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "model/access_comparison.h"
 #include "model/limits.h"
 #include "model/posix_acl.h"
 
@@ -34,14 +35,12 @@ void record_former_ancestors(const ObjectCache& cache, const Inode& parent, prot
     if (is_searchable_by_all(access)) {
       continue;
     }
-    const auto is_equal = [&](const proto::Access& other) {
-      return other.mode() == access.mode() && other.user_id() == access.user_id() &&
-             other.group_id() == access.group_id() &&
-             (other.extended_attributes().empty()
-                  ? acl == nullptr
-                  : acl != nullptr && other.extended_attributes(0).value() == acl->value());
+    // A credential has every permission on the directories of its users.
+    const auto is_as_tight = [&](const proto::Access& other) {
+      return other.user_id() == access.user_id() &&
+             !grants_to_more_users(other, access, ACL_EXECUTE);
     };
-    if (std::ranges::any_of(orphan.former_ancestors(), is_equal)) {
+    if (std::ranges::any_of(orphan.former_ancestors(), is_as_tight)) {
       continue;
     }
     proto::Access& ancestor = *orphan.add_former_ancestors();

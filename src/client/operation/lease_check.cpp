@@ -77,12 +77,34 @@ void LeaseCheck::require_object_change(InodeId inode_id, bool is_access_changed,
   if (inode == nullptr) {
     return;
   }
-  const bool has_several_links = inode->access.parent_ids_size() > 1;
-  if (needs_.was_denied && has_several_links) {
-    // The file's first link may be out of the credential's reach. Only edge saves need the pins.
+  if (inode->access.parent_ids_size() <= 1) {
+    require_pins(inode->get_parent_id());
+    return;
+  }
+  // The file's first link may be out of the credential's reach. Only edge saves need the pins.
+  const InodeId other_closed_id = std::exchange(closed_ancestor_id_, 0);
+  if (needs_.was_denied) {
     is_edge_backed_ = false;
   } else {
-    require_pins(inode->get_parent_id(), /*is_only_path=*/!has_several_links);
+    require_pins(inode->get_parent_id());
+  }
+  const bool is_closed = std::exchange(closed_ancestor_id_, other_closed_id) != 0;
+  if ((is_closed || needs_.was_denied) && is_satisfied_ && !skips_missing_leases_) {
+    require_reachable_link(*inode);
+  }
+}
+
+// Only the shard knows all paths. It checks them even for a lease that the session has.
+void LeaseCheck::require_reachable_link(const Inode& file) {
+  SharedOutcome& request = needs_.reachability_request;
+  if (request == nullptr) {
+    request =
+        session_.acquirer.acquire_shared_key({file.inode_id, kAccessPosition}, /*priority=*/0);
+  }
+  if (!request->is_finished()) {
+    is_satisfied_ = false;
+  } else if (request->error) {
+    closed_ancestor_id_ = file.get_parent_id();
   }
 }
 
@@ -196,7 +218,7 @@ LeaseNeed LeaseCheck::make_exclusive_need(Key key, InodeId directory_id) {
           is_held};
 }
 
-void LeaseCheck::require_pins(InodeId directory_id, bool is_only_path) {
+void LeaseCheck::require_pins(InodeId directory_id) {
   ObjectCache& cache = session_.cache;
   InodeId closed_id = 0;
   for (InodeId inode_id = directory_id; inode_id != 0;) {
@@ -218,7 +240,7 @@ void LeaseCheck::require_pins(InodeId directory_id, bool is_only_path) {
   }
   if (closed_id != 0) {
     // A write-back completes stores that preceded the closing.
-    closed_ancestor_id_ = is_only_path && !skips_missing_leases_ ? closed_id : closed_ancestor_id_;
+    closed_ancestor_id_ = skips_missing_leases_ ? closed_ancestor_id_ : closed_id;
   } else if (Inode* directory = is_satisfied_ && !skips_missing_leases_
                                     ? cache.find_inode(directory_id)
                                     : nullptr) {

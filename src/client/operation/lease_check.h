@@ -67,8 +67,8 @@ class LeaseCheck {
   void require_shared(const KeyRange& range, const LeaseMiss& miss);
   void require_exclusive(Key key, const LeaseMiss& miss);
   LeaseNeed make_exclusive_need(Key key, InodeId directory_id);
-  // `is_only_path` is false for a file with several links, of which another may be reachable.
-  void require_pins(InodeId directory_id, bool is_only_path = true);
+  void require_pins(InodeId directory_id);
+  void require_reachable_link(const Inode& file);
   [[nodiscard]] bool is_hot(InodeId inode_id) const;
   [[nodiscard]] bool should_request_backing(InodeId inode_id) const;
 

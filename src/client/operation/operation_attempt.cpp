@@ -185,6 +185,7 @@ void OperationAttempt::enqueue_waiter(const std::shared_ptr<Waiter>& waiter) {
   std::ranges::for_each(state_.block_requests, add_request);
   add_request(state_.space_request);
   add_request(state_.usage_request);
+  add_request(state_.lease_needs.reachability_request);
   if (const Sequence sequence = state_.lease_needs.blocking_sequence; sequence != 0) {
     wait_queues_.push_back(&session_->pending_mutations.get_wait_queue(sequence));
   }

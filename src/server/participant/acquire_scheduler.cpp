@@ -7,6 +7,7 @@
 #include "model/limits.h"
 #include "server/participant/grant_planner.h"
 #include "server/participant/lease_conflicts.h"
+#include "server/participant/lookup_proofs.h"
 #include "server/participant/request_form.h"
 
 namespace epochfs::server {
@@ -70,7 +71,11 @@ void AcquireScheduler::handle_request(const proto::RelayedRequest& request,
   hot_objects_.narrow_request(waiter.request);
   shorten_required_ranges(tables_, waiter.request);
   if (rights.is_restricted()) {
-    waiter.paths = start_path_check(waiter.id, make_path_query(request));
+    PathQuery query = make_path_query(request);
+    if (is_valid_lookup_proof(context_, waiter.credential, waiter.request.lookup_proof())) {
+      query.proven_id = waiter.request.lookup_proof().inode_id();
+    }
+    waiter.paths = start_path_check(waiter.id, std::move(query));
   }
   admit_waiter(element);
 }
@@ -491,6 +496,9 @@ proto::PeerReply AcquireScheduler::commit_grant(const Waiter& waiter, GrantDraft
                                 });
   }
   draft.move_objects(grant);
+  if (waiter.paths != nullptr) {
+    add_lookup_proofs(context_, waiter.credential, waiter.request, grant);
+  }
   waiter.status_reads.add_snapshots(tables_.objects, waiter.paths.get(), waiter.request, grant);
   if (waiter.request.has_listing_read()) {
     waiter.status_reads.add_listing(tables_, session_id, CredentialRights(waiter.credential),

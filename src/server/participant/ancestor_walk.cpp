@@ -118,7 +118,7 @@ AncestorWalk::Node AncestorWalk::load_node(InodeId inode_id) {
 
 AncestorWalk::Verdict AncestorWalk::judge_link(InodeId parent_id, InodeId child_id) {
   // A session that holds the child has reached it by name before.
-  bool is_named = get_access_mode(child_id) != proto::LEASE_MODE_NONE;
+  bool is_named = child_id == proven_id_ || get_access_mode(child_id) != proto::LEASE_MODE_NONE;
   if (get_shard_id(parent_id) == shard_id_) {
     const Node& parent = nodes_.at(parent_id);
     if (parent.verdict != Verdict::kReachable) {

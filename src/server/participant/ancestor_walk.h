@@ -38,6 +38,8 @@ class AncestorWalk {
   // If `range` is a name that the session holds, its child needs no search of the directory's
   // leases.
   void add_known_name(const KeyRange& range);
+  // The credential has looked up a name of the object in an earlier session.
+  void set_proven_object(InodeId inode_id) { proven_id_ = inode_id; }
   // An id without an object is reachable, and so is an orphan that the session has open and
   // could reach at its unlink.
   Verdict judge_object(InodeId inode_id);
@@ -75,6 +77,7 @@ class AncestorWalk {
   const RemoteDirectories& remote_directories_;
   absl::btree_map<InodeId, Node> nodes_;
   absl::btree_set<std::pair<InodeId, InodeId>> known_links_;  // Parent and child.
+  InodeId proven_id_ = 0;
   uint64_t loaded_bytes_ = 0;
   size_t segment_budget_ = tables_.leases.get_options().max_segment_count;
   uint64_t named_child_count_ = 0;

@@ -90,6 +90,7 @@ bool PathCheck::is_unchanged(InodeId inode_id) const {
 bool PathCheck::judge_required_objects() {
   walk_ = std::make_unique<AncestorWalk>(tables_, context_.get_shard_id(), query_.session_id,
                                          CredentialRights(query_.credential), answers_);
+  walk_->set_proven_object(query_.proven_id);
   for (const KeyRange& range : query_.required_ranges) {
     walk_->add_known_name(range);
   }

@@ -24,6 +24,7 @@ struct PathQuery {
   uint32_t hop_count = 0;
   std::vector<KeyRange> required_ranges;  // Each within one object.
   std::vector<InodeId> optional_ids;      // Unreachable if a decision would need a recall.
+  InodeId proven_id = 0;                  // The object of a valid LookupProof.
 };
 
 // Decides a PathQuery, and asks other shards about the ancestors that they hold.
