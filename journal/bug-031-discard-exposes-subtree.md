@@ -1,6 +1,6 @@
 # Bug 31: a discard exposes secrets beneath a directory
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -22,6 +22,10 @@ it. `FuseAdapter::revoke_subtrees` gives those objects, and each inode with a de
 new node ids. A request for an old node id fails with `EIO` for good. A new walk creates new kernel
 inodes, under the restored permissions. Inode numbers stay the same.
 
+A process that was already inside such a directory can also leave it by `..`. So a lost move or loosening of
+an existing directory also revokes its highest ancestor that some user may search without being allowed to
+search the next one. A move between two directories that were equally reachable does not.
+
 ## Rejected options
 
 A new generation under the old node id: the kernel marks the old inode as bad only when a lookup
@@ -34,16 +38,12 @@ lost change concerns.
 `tests/reproducers/permissions/discard_exposes_secret_beneath_directory.py` passes.
 `tests/cluster/test_discarded_access.py` adds a lost link, a `chmod` that was undone, listings and
 reopening through `/proc`, before and after `recover`. It fails on 0.2.0 and passes now.
+Its test of `..` failed with the first version of the fix.
 
 ## Cost
 
 Working directories, descriptors and bind mounts at or beneath such an object fail until they are
 opened again by path. Mounts beneath it are detached, and its sockets and directory locks are no
 longer found. Each revoked inode takes two hash table entries until the unmount.
-
-## Limit
-
-A process that was already inside such a directory, and left it by `..` during the lost epochs,
-keeps the parent that it reached.
-
-`test_a_parent_that_a_lost_move_made_reachable_gives_no_access` is an expected failure.
+The daemon gets no request for `..`. So beneath a home with mode 0700, one lost loosening can revoke the whole
+tree in which it lies.

@@ -22,6 +22,10 @@ may have lost the search, the request fails with `ESTALE`. The kernel then walks
 which also gives the right answer for a working directory beneath the closed ancestor. A record ends
 after the mount has twice had no waiting request, at least 10 s apart.
 
+A `stat` restarts if its path argument is not empty. A request of a caller that `/proc` hides restarts if it
+is a truncation, or if its object is not open and that caller was waiting during the recall. The kernel does
+not restart `bind` or the last lookup of `mkdir`, so their path argument decides.
+
 ## Failed attempts
 
 The first version restarted after any recall ([bug 313](bug-313-open-beneath-closed-ancestor.md)),
@@ -32,7 +36,8 @@ and missed some requests (bugs [315](bug-315-read-passes-closed-ancestor.md) and
 
 `tests/reproducers/permissions/waiting_open_passes_closed_ancestor.py` reads the secret in 0 of 20
 rounds. `tests/cluster/test_waiting_calls.py` adds `stat`, a listing, `mkdir` and a move of the
-ancestor, which fail on 0.2.0, and calls from beneath the ancestor.
+ancestor, which fail on 0.2.0, and calls from beneath the ancestor. Its six cases for a known name,
+`bind`, a later name and hidden callers failed with the first version, and pass now.
 
 ## Cost
 
@@ -41,10 +46,8 @@ relative path. A build pays one test of an empty table per request otherwise.
 
 ## Limits
 
-As on ext4, a `stat` that has passed the ancestor before the `chmod` can return later attributes, if
-the kernel already had a dentry for each remaining name.
-
-Threads of one user outside the daemon's PID namespace share one check. One of them that sleeps on a
-kernel lock during that check is not checked itself.
-
-`test_a_waiting_stat_of_a_known_name_shows_no_later_size` is an expected failure.
+A hidden caller's GETATTR, SETATTR or request for extended attributes is not checked while its object is open
+on that mount. The request equals that of `fstat`, `fchmod` or `fgetxattr`, which must succeed and which the
+kernel does not restart. Threads of one user outside the daemon's PID namespace also share one check, because
+all have the thread id 0. Both need a walk that has passed the ancestor before the `chmod`, as the same race
+on ext4 does. `test_a_hidden_stat_of_an_open_file_shows_no_later_size` is an expected failure.

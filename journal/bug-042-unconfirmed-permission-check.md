@@ -1,6 +1,6 @@
 # Bug 42: `access` and `chdir` use an old mode, and a hidden user 0 counts as privileged
 
-Status: partly fixed.
+Status: fixed.
 
 Found by a reviewer (a model) who read the code and the journal.
 
@@ -24,6 +24,10 @@ lost, the GETATTR fails with `ESTALE`.
 A recheck that unknown groups or capabilities would decide fails with `ESTALE` too. The kernel then
 repeats a call that has a path with its own check.
 
+Where the kernel decides nothing, a hidden user 0 counts as unprivileged: `listxattr` omits the `trusted.`
+names, and a truncation or `fallocate` clears the set-id bits. No request carries the capabilities.
+`FUSE_HANDLE_KILLPRIV_V2` would report `CAP_FSETID`, but removes the request that announces a cached write.
+
 ## Failed attempts
 
 The check of ancestors ([bug 33](bug-033-open-passes-closed-ancestor.md)) first restarted a hidden
@@ -34,16 +38,12 @@ program. A later path walk of that user through the recalled directory now count
 
 In `tests/cluster/test_callers.py`, the hidden case of
 `test_access_follows_a_chmod_if_the_daemon_cannot_open_by_handle` and
-`test_a_hidden_user_0_without_capabilities_overrides_no_new_owner` fail on 0.2.0 and pass now.
+`test_a_hidden_user_0_without_capabilities_overrides_no_new_owner` fail on 0.2.0 and pass now. The tests
+of its `listxattr` and its set-id bits failed with the first version of the fix.
 
 ## Cost
 
 A hidden user 0 gets `ESTALE` from `fchmod`, `fchown` or `futimens` after another mount has given
 its file away, until the next `stat`. So does a call by path that meets two such changes.
-
-## Remainder
-
-A hidden user 0 without capabilities still counts as privileged where the kernel decides nothing:
-`listxattr` shows it the names of `trusted.` attributes, and its truncation or cached `write` keeps
-set-id bits. An error would refuse those calls to a real root.
-`test_a_hidden_user_0_without_capabilities_lists_no_trusted_attribute` is an expected failure.
+A real root outside the daemon's PID namespace loses the set-id bits too, as POSIX allows, and its `cp -a` does
+not copy `trusted.` attributes. It can still read them by name.

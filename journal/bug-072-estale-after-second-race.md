@@ -1,6 +1,6 @@
 # Bug 72: a call gives `ESTALE` after its one restart
 
-Status: open.
+Status: partly fixed.
 
 Found by a reviewer (a model) who read the code and the journal.
 
@@ -21,10 +21,18 @@ the call.
 
 Bugs [5](bug-005-rename-moves-outdated-dentry.md), [68](bug-068-mkdir-of-moved-directory.md) and
 [82](bug-082-open-beside-acl-change.md) removed some reasons for callers that the daemon can
-inspect. Nothing was tried for the others. A fix could delay the recalls of a call's names from its
-restart until its last request.
+inspect.
+
+Several closed ancestors no longer add up for such callers. A restart trusts no dentry, so its lookups show which
+directories it passes. A second closing is ignored if neither they nor the call's path name that directory, and gives
+`EACCES` if both do.
+
+Two different reasons, and the calls of hidden callers, still give the error. Delaying recalls during a restart was
+rejected: the restart waits for leases itself, so two mounts could deadlock. A placeholder for each hidden lookup of a
+moved directory was rejected too, because an `O_PATH` descriptor would keep it.
 
 ## Tests
 
+Two tests of `tests/cluster/test_repeated_closings.py` failed before, and all pass now.
 `test_a_hidden_mkdir_of_a_moved_directory_gets_no_estale` in `tests/cluster/test_callers.py` is an
 expected failure.

@@ -1,6 +1,6 @@
 # Bug 90: `open_by_handle_at` fails after a rename, and `getdents` of a removed directory succeeds
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -17,13 +17,12 @@ file.
 
 ## Fix
 
-The listing fails with `ENOENT`. No fix was tried for handles. It needs lookups of `.` and `..`, and
-inodes without a recorded name.
+The listing fails with `ENOENT`. The daemon negotiates that flag, and answers the lookups of `.` and `..`.
 
 ## Tests
 
-`tests/cluster/test_removed_directories.py` fails on 0.2.0 and passes now.
-`tests/cluster/test_file_handles.py` is an expected failure.
+`tests/cluster/test_removed_directories.py` fails on 0.2.0 and passes now. `tests/cluster/test_file_handles.py`
+failed before the second change and passes now.
 
 ## Cost
 

@@ -16,18 +16,20 @@ The fix of bug 44 recorded every ancestor with an ACL, and admits only the owner
 
 ## Fix
 
-An ancestor whose ACL denies nobody is not recorded.
+An ancestor whose ACL denies nobody is not recorded, and neither is one above a tighter one with the same owner.
+The limit is 128 KiB, which holds two ACLs of the maximum size.
 
 ## What remains
 
-Closed ancestors with over about 250 ACL entries in total still leave an orphan only to its owner.
-`ReachedObject.IsReadableAfterItsUnlinkBeneathALargeAclThatAdmitsItsGroup` is an expected failure.
+Closed ancestors with over about 16,000 entries in distinct ACLs still leave an orphan only to its owner. An
+orphan's record must have a bound, and a reference to the directory would follow a later loosening.
 
 ## Tests
 
 The script `unlink_beneath_large_acls_denies_reader.py` in `tests/reproducers/` showed it for the tester, and
-passed in one run with the fix.
+passed in one run with the fix. `ReachedObject.IsReadableAfterItsUnlinkBeneathALargeAclThatAdmitsItsGroup` failed with 300
+entries before the limit was raised, and passes with 8,000.
 
 ## Cost
 
-None.
+Each unlink beneath such ACLs sends them to the servers.

@@ -30,4 +30,4 @@ After the recall of a directory, such requests of unprivileged callers beneath i
 
 ## Limit
 
-These requests are not rechecked for a caller that the daemon cannot inspect.
+See bug 33 for a caller that the daemon cannot inspect.

@@ -15,7 +15,7 @@ The first fix of [bug 33](bug-033-open-passes-closed-ancestor.md) did not cover 
 ## Fix
 
 SETATTR, SETXATTR and REMOVEXATTR recheck their path as in [bug
-315](bug-315-read-passes-closed-ancestor.md), with the same limit.
+315](bug-315-read-passes-closed-ancestor.md).
 
 ## Tests
 
