@@ -60,6 +60,18 @@ TEST_F(Credits, SessionsTakeTurns) {
   EXPECT_FALSE(first_.get_link().has_reply(repeated_id));
 }
 
+TEST_F(Credits, OneWhoseBatchIsOnASlowLinkKeepsTheWindowFull) {
+  proto::Message message;
+  message.mutable_credit_receipt()->set_session_id(first_.get_session_id());
+  message.mutable_credit_receipt()->set_first_sequence(1);
+  first_.get_link().send_request(message);
+  const uint64_t request_id = send_credit_request(second_, 1);
+  EXPECT_FALSE(is_answered_within(second_, request_id, seconds(10)));
+  first_.stop_renewals();
+  first_.get_process().crash_process(CrashKind::kKill);
+  EXPECT_TRUE(is_answered_within(second_, request_id, seconds(1)));
+}
+
 TEST_F(Credits, UnusedOneExpiresAndAFailedClientGetsNoFurtherOne) {
   send_credit_request(first_, 2);
   cluster_.run_for(milliseconds(200));
@@ -111,7 +123,8 @@ TEST_F(Credits, StandingCreditShrinksWithTheNumberOfSessions) {
 }
 
 // Returns how many batches of 1 MiB the window admits after `round_count` rounds with `delay`.
-int run_rounds(LinkWindow& window, int round_count, Duration delay) {
+int run_rounds(LinkWindow& window, int round_count, Duration delay,
+               Duration transfer_duration = {}) {
   int batch_count = 0;
   for (int round = 0; round < round_count; ++round) {
     for (batch_count = 0; window.has_capacity(kMiB); ++batch_count) {
@@ -119,7 +132,7 @@ int run_rounds(LinkWindow& window, int round_count, Duration delay) {
     }
     for (int index = 0; index < batch_count; ++index) {
       window.record_queue_delay(delay);
-      window.remove_batch(kMiB, {});
+      window.remove_batch(kMiB, {}, TimePoint(transfer_duration));
     }
   }
   return batch_count;
@@ -129,6 +142,12 @@ TEST(LinkWindowTest, GrowsOnAnIdleLinkAndShrinksToOneBatchOnACongestedOne) {
   LinkWindow window;
   EXPECT_GT(run_rounds(window, 8, milliseconds(10)), 8);
   EXPECT_EQ(run_rounds(window, 16, milliseconds(200)), 1);
+}
+
+TEST(LinkWindowTest, ShrinksIfBatchesAreSlowAlthoughSmallMessagesAreNot) {
+  LinkWindow window;
+  EXPECT_GT(run_rounds(window, 8, milliseconds(10)), 8);
+  EXPECT_EQ(run_rounds(window, 16, milliseconds(10), seconds(3)), 1);
 }
 
 TEST(CommitTurns, SmallBatchOvertakesTheBacklogOfAnotherSession) {

@@ -175,6 +175,24 @@ TEST_F(Session, ThatKeepsCommittingDuringARecallIsRenewed) {
   EXPECT_EQ(get_phase(), proto::SESSION_PHASE_ACTIVE);
 }
 
+TEST_F(Session, ThatIgnoresARecallExpiresAlthoughItKeepsReading) {
+  session_.acquire_write_leases();
+  WireSession waiter(cluster_, 0);
+  const uint64_t acquisition_id = waiter.send_root_acquisition(proto::LEASE_MODE_SHARED);
+  for (ServerId server_id = 1; server_id < cluster_.get_server_count(); ++server_id) {
+    cluster_.get_network().set_link(cluster_.get_server(0).get_address(),
+                                    cluster_.get_server(server_id).get_address(),
+                                    {.latency = std::chrono::milliseconds(50)});
+  }
+  for (int index = 0; index < 1200; ++index) {
+    proto::ShardRequest request;
+    request.mutable_read_blocks();
+    session_.send_shard_request(kRootShardId, request);
+    cluster_.run_for(std::chrono::milliseconds(50));
+  }
+  EXPECT_TRUE(waiter.get_link().has_reply(acquisition_id));
+}
+
 TEST_F(Session, ReceivesADeferredRecallWithItsNextRenewal) {
   session_.acquire_write_leases();
   session_.stop_renewals();

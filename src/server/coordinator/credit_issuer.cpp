@@ -15,6 +15,10 @@ namespace {
 constexpr uint64_t kMaxRequestCountPerSession = 1024;
 constexpr uint64_t kMaxRoundTripMicroseconds = 1'000'000;
 constexpr Duration kCreditTimeout = std::chrono::seconds(2);
+// A batch that is still on a slow link must not make room for another one.
+constexpr Duration kTransferTimeout = std::chrono::seconds(30);
+// For each link. One prefetch can recall all sessions of a site.
+constexpr int kMaxExemptSessionCount = 2;
 // Twice the interval at which shards repeat their recalls.
 constexpr Duration kRecallDuration = std::chrono::seconds(2);
 
@@ -55,11 +59,12 @@ void CreditIssuer::handle_request(const proto::CreditRequest& request, const Req
 }
 
 void CreditIssuer::handle_receipt(const proto::CreditReceipt& receipt) {
-  const Session& session = sessions_.at(receipt.session_id());
+  Session& session = sessions_.at(receipt.session_id());
   const Duration round_trip =
       std::chrono::microseconds(std::min(receipt.round_trip_us(), kMaxRoundTripMicroseconds));
   if (const auto credit = session.credits.find(receipt.first_sequence());
       credit != session.credits.end()) {
+    credit->second.has_receipt = true;
     session.link->record_queue_delay(get_time() - credit->second.issue_time - round_trip);
   }
 }
@@ -167,10 +172,18 @@ CreditIssuer::Session* CreditIssuer::select_session() {
   // is never below the standing credit, whose batches it would otherwise hold up.
   std::set<const LinkWindow*> full_links;
   for (Session* session : candidates) {
-    if (is_recalled(*session) ||
-        (!full_links.contains(session->link) &&
-         session->link->has_capacity(session->requests.begin()->second.link_bytes,
-                                     get_standing_credit_bytes()))) {
+    if (!full_links.contains(session->link) &&
+        session->link->has_capacity(session->requests.begin()->second.link_bytes,
+                                    get_standing_credit_bytes())) {
+      return session;
+    }
+    const auto exceeds_same_window = [&](const auto& other) {
+      return other.second.exceeds_window && other.second.link == session->link;
+    };
+    if (is_recalled(*session) &&
+        (session->exceeds_window ||
+         std::ranges::count_if(sessions_, exceeds_same_window) < kMaxExemptSessionCount)) {
+      session->exceeds_window = true;
       return session;
     }
     PROBE("coordinator.credit_awaits_link");
@@ -184,7 +197,8 @@ void CreditIssuer::issue_credit(Session& session) {
   const Request& request = element.mapped();
   --request_count_;
   session.credits.emplace(element.key().first,
-                          Credit{request.size_bytes, request.link_bytes, get_time()});
+                          Credit{request.size_bytes, request.link_bytes, get_time(),
+                                 get_time() + kCreditTimeout, request.requesters});
   session.link->add_batch(request.link_bytes, get_time());
   session.last_issue_number = ++issue_count_;
   credited_bytes_ += request.size_bytes;
@@ -198,17 +212,23 @@ void CreditIssuer::issue_credit(Session& session) {
 
 void CreditIssuer::remove_credit(Session& session,
                                  std::multimap<Sequence, Credit>::iterator credit) {
-  session.link->remove_batch(credit->second.link_bytes, get_time());
+  session.link->remove_batch(credit->second.link_bytes, credit->second.issue_time, get_time());
   credited_bytes_ -= credit->second.size_bytes;
   session.credits.erase(credit);
+  session.exceeds_window &= !session.credits.empty();
 }
 
 void CreditIssuer::expire_credits() {
   TimePoint oldest_time = TimePoint::max();
   for (auto& [session_id, session] : sessions_) {
     for (auto credit = session.credits.begin(); credit != session.credits.end();) {
-      if (get_time() - credit->second.issue_time < kCreditTimeout) {
-        oldest_time = std::min(oldest_time, (credit++)->second.issue_time);
+      if (Credit& issued = credit->second; get_time() >= issued.check_time && issued.has_receipt &&
+                                           issued.requesters.is_connected() &&
+                                           get_time() - issued.issue_time < kTransferTimeout) {
+        issued.check_time = get_time() + (kCreditTimeout / 4);
+      }
+      if (get_time() < credit->second.check_time) {
+        oldest_time = std::min(oldest_time, (credit++)->second.check_time);
       } else {
         PROBE("coordinator.credit_expired");
         remove_credit(session, credit++);
@@ -216,8 +236,7 @@ void CreditIssuer::expire_credits() {
     }
   }
   if (oldest_time != TimePoint::max()) {
-    expiry_timer_.start_once(oldest_time + kCreditTimeout - get_time(),
-                             [this] { expire_credits(); });
+    expiry_timer_.start_once(oldest_time - get_time(), [this] { expire_credits(); });
   }
   schedule_update();
 }

@@ -61,6 +61,9 @@ class CreditIssuer {
     uint64_t size_bytes = 0;
     uint64_t link_bytes = 0;
     TimePoint issue_time;
+    TimePoint check_time;  // When it expires, unless its batch is on the way.
+    RequesterGroup requesters;
+    bool has_receipt = false;
   };
   struct Session {
     SessionId session_id = 0;
@@ -71,6 +74,7 @@ class CreditIssuer {
     Sequence missing_sequence = 0;
     uint64_t last_issue_number = 0;
     TimePoint recall_deadline;
+    bool exceeds_window = false;  // With one of its present credits.
   };
 
   [[nodiscard]] bool is_recalled(const Session& session) const;

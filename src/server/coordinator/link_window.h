@@ -19,7 +19,7 @@ class LinkWindow {
            in_flight_bytes_ + size_bytes <= std::max(limit_bytes_, min_limit_bytes);
   }
   void add_batch(uint64_t size_bytes, TimePoint now);
-  void remove_batch(uint64_t size_bytes, TimePoint now);
+  void remove_batch(uint64_t size_bytes, TimePoint add_time, TimePoint now);
   // `delay` is what a round trip took in addition to that of the idle link.
   void record_queue_delay(Duration delay) { delays_[sample_count_++ % delays_.size()] = delay; }
 
