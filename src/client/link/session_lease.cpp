@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/probe.h"
 #include "model/session_timing.h"
 
 namespace epochfs::client {
@@ -32,6 +33,7 @@ void SessionLease::renew_session() {
   timer_.cancel();
   context_.link.abandon_request(request_id_);
   if (!probe_timer_.is_pending()) {
+    transfer_bytes_ = context_.link.get_control_bytes();
     probe_timer_.start_once(
         std::max(get_remaining_duration(), get_renewal_probe_interval(lease_duration_)),
         [this] { probe_coordinator(); });
@@ -39,8 +41,12 @@ void SessionLease::renew_session() {
   if (!is_overdue_ && !overdue_timer_.is_pending()) {
     overdue_timer_.start_once(
         std::max(lease_duration_ / 2, get_remaining_duration() - (lease_duration_ / 4)), [this] {
-          is_overdue_ = true;
-          on_overdue_();
+          // After a pause of this process, the coordinator has not had the time to answer.
+          if (context_.runtime.get_time() >= last_confirmed_time_ + lease_duration_) {
+            overdue_timer_.start_once(lease_duration_, [this] { mark_renewal_overdue(); });
+          } else {
+            mark_renewal_overdue();
+          }
         });
   }
   request_id_ = context_.link.send_request(
@@ -48,6 +54,11 @@ void SessionLease::renew_session() {
       [this, request_time = context_.runtime.get_time()](const proto::Message& reply) {
         receive_reply(reply, request_time);
       });
+}
+
+void SessionLease::mark_renewal_overdue() {
+  is_overdue_ = true;
+  on_overdue_();
 }
 
 proto::Message SessionLease::make_renewal() const {
@@ -63,13 +74,26 @@ proto::Message SessionLease::make_renewal() const {
 }
 
 void SessionLease::probe_coordinator() {
+  // While a large reply delays that of the renewal, its connection can carry further renewals. The
+  // handshakes of the probes would only congest a slow link.
+  const TimePoint now = context_.runtime.get_time();
+  const uint64_t received_bytes = context_.link.get_control_bytes();
+  transfer_bytes_ = std::min(transfer_bytes_, received_bytes);
+  if (!is_invalidated_ && received_bytes >= transfer_bytes_ + kMinTransferBytes) {
+    PROBE("client.renewal_beside_transfer");
+    transfer_bytes_ = received_bytes;
+    transfer_time_ = now;
+    context_.link.abandon_request(
+        context_.link.send_request(make_renewal(), Channel::kControl, {}));
+  }
   // The coordinator may have received one more renewal than it has confirmed.
   const TimePoint expiry_time =
-      std::max(last_confirmed_time_, context_.link.get_transfer_probe_time()) +
-      get_renewal_interval(lease_duration_) +
+      std::max(last_confirmed_time_, transfer_time_) + get_renewal_interval(lease_duration_) +
       get_session_timeout(lease_duration_, context_.clock.get_min_round_trip());
-  if (!is_invalidated_ && context_.runtime.get_time() < expiry_time) {
-    context_.link.send_probe(make_renewal());
+  if (!is_invalidated_ && now < expiry_time) {
+    if (now >= transfer_time_ + lease_duration_ - (lease_duration_ / kMarginDivisor)) {
+      context_.link.send_probe(make_renewal());
+    }
     probe_timer_.start_once(get_renewal_probe_interval(lease_duration_),
                             [this] { probe_coordinator(); });
   }

@@ -32,6 +32,7 @@ class SessionLease {
   [[nodiscard]] proto::Message make_renewal() const;
   // Keeps the session from expiring if an isolation ends shortly before its timeout.
   void probe_coordinator();
+  void mark_renewal_overdue();
   void receive_reply(const proto::Message& reply, TimePoint request_time);
 
   SessionContext& context_;
@@ -39,6 +40,10 @@ class SessionLease {
   std::function<void(const proto::SessionState&)> on_inactive_;
   Task on_overdue_;
   TimePoint last_confirmed_time_;  // When the last confirmed renewal was sent.
+  // The control connection's byte count when it was last seen receiving a large reply, or at the
+  // start of the probes, and the time of the former.
+  uint64_t transfer_bytes_ = 0;
+  TimePoint transfer_time_ = TimePoint::min();
   bool is_invalidated_ = false;
   bool is_overdue_ = false;
   uint64_t request_id_ = 0;

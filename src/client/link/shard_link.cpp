@@ -22,8 +22,6 @@ constexpr Duration kBulkIdleTimeout = std::chrono::seconds(20);
 // An attempt to connect may take this many times as long as a probe. On a link with much jitter,
 // one handshake can take three times as long as another.
 constexpr int kAttemptDurationFactor = 4;
-// More than a handshake and keepalives.
-constexpr uint64_t kMinTransferBytes = 4 * kKiB;
 constexpr uint64_t kFailuresPerBootstrapRequest = 4;
 // A follower relays once the leader has been named in vain for this long, and this often. A leader
 // that is merely busy with handshakes must not cause that.
@@ -138,7 +136,6 @@ void ShardLink::send_probe(proto::Message request) {
             if (!reply.has_not_leader() &&
                 get_control_bytes() >= initial_bytes + kMinTransferBytes) {
               PROBE("client.probe_beside_transfer");
-              transfer_probe_time_ = send_time;
               probe_connections_.clear();
               return;
             }

@@ -16,6 +16,9 @@
 
 namespace epochfs::client {
 
+// More than a handshake and keepalives.
+inline constexpr uint64_t kMinTransferBytes = 4 * kKiB;
+
 enum class Channel : uint8_t { kControl, kBulk };
 
 struct ShardLinkOptions {
@@ -75,8 +78,8 @@ class ShardLink {
   // a connection or an attempt that a partition has stalled. An answer makes the link reconnect.
   // Any message from a leader ends all probes, and the caller bounds their number until then.
   void send_probe(proto::Message request);
-  // When the latest probe was sent that was answered during a transfer on the control connection.
-  [[nodiscard]] TimePoint get_transfer_probe_time() const { return transfer_probe_time_; }
+  // What the present control connection has received.
+  [[nodiscard]] uint64_t get_control_bytes() const;
 
   [[nodiscard]] uint64_t get_map_version() const { return options_.map_version.value_or(0); }
   // As the leader has sent them to a session. Every connection to an edge is opened through it.
@@ -107,7 +110,6 @@ class ShardLink {
   [[nodiscard]] bool has_bulk_transfers() const;
   // The traffic of the bulk connections in both directions, with keepalives.
   // Received on the current control connection.
-  [[nodiscard]] uint64_t get_control_bytes() const;
   [[nodiscard]] uint64_t count_bulk_bytes() const;
   void replace_control_connection();
   [[nodiscard]] std::unique_ptr<Connection> connect_to_server(ServerId server_id, bool is_bulk);
@@ -146,7 +148,6 @@ class ShardLink {
   std::vector<std::unique_ptr<Connection>> probe_connections_;
   std::optional<ServerId> probe_target_id_;         // The latest confirmed or hinted leader.
   TimePoint probe_answer_time_ = TimePoint::min();  // Of the latest one that caused a reconnection.
-  TimePoint transfer_probe_time_ = TimePoint::min();
   std::optional<ServerId> last_leader_id_;
   std::map<uint64_t, Request> requests_;
   uint64_t next_request_id_ = 1;
