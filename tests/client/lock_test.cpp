@@ -109,6 +109,21 @@ TEST_F(Locks, ClientsThatWaitForEachOtherWithoutACycleOfOwnersKeepWaiting) {
   EXPECT_FALSE(outcomes[0]->has_value() || outcomes[1]->has_value());
 }
 
+TEST_F(Locks, LocalAndRemoteWaitersAreServedInTheOrderOfTheirCalls) {
+  const std::array clients{&first_, &first_, &second_, &second_, &first_, &creator_, &first_};
+  std::vector<std::shared_ptr<std::optional<LockResult>>> outcomes;
+  for (TestClient* client : clients) {
+    outcomes.push_back(
+        start_lock(*client, get_lock(kWholeExclusive, outcomes.size()), LockAction::kWait));
+    cluster_.run_for(1s);
+  }
+  for (uint64_t index = 0; index < clients.size(); ++index) {
+    ASSERT_TRUE(is_granted(outcomes[index])) << "index=" << index;
+    remove_locks(*clients.at(index), get_lock(kWholeExclusive, index));
+    cluster_.run_for(1s);
+  }
+}
+
 TEST_F(Locks, ACreatorThatReturnedItsDelegationMustRequestItAgain) {
   const FileLock lock = make_lock(creator_.create_file("/d/new").value(), 1, kWholeExclusive);
   ASSERT_OK(creator_.flush_mutations());

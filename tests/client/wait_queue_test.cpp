@@ -139,7 +139,7 @@ TEST_F(ManyBlockedOperations, WaitForOneFileLock) {
   expect_success_after_few_attempts();
 }
 
-TEST_F(ManyBlockedOperations, WaitForOneFileLockThatAlternatesBetweenClients) {
+TEST_F(ManyBlockedOperations, WaitForOneFileLockOfTwoClientsInTheOrderOfTheirCalls) {
   const std::array lockers = {&add_writer(cluster_, "/tree"), &add_writer(cluster_, "/other")};
   const InodeId inode_id = lockers[0]->create_file("/tree/file").value();
   const auto make_owner_lock = [&](int index) {
@@ -153,8 +153,8 @@ TEST_F(ManyBlockedOperations, WaitForOneFileLockThatAlternatesBetweenClients) {
           .map([](const auto&) {});
     });
   }
-  for (int index = 0; index < kOperationCount; ++index) {
-    for (size_t locker_index = 0; locker_index < lockers.size(); ++locker_index) {
+  for (size_t locker_index = 0; locker_index < lockers.size(); ++locker_index) {
+    for (int index = 0; index < kOperationCount; ++index) {
       ASSERT_TRUE(outcomes_[(locker_index * kOperationCount) + index]->has_value()) << index;
       ASSERT_OK(lockers.at(locker_index)->get_client().unlock_range(make_owner_lock(index)));
       cluster_.run_for(300ms);

@@ -209,12 +209,14 @@ std::shared_ptr<LockClaim> LockTable::add_claim(File& file, const FileLock& lock
       lifetime_.guard_callback([this, target = lock.target](const LockClaim& claim) {
         remove_blocking_claim(target, claim);
       });
-  std::shared_ptr<LockClaim> claim(
-      new LockClaim{.claim_id = ++last_claim_id_, .range = lock.range, .is_blocking = is_blocking},
-      [on_destroyed](LockClaim* pointer) mutable {
-        const std::unique_ptr<LockClaim> owner(pointer);
-        on_destroyed(*owner);
-      });
+  std::shared_ptr<LockClaim> claim(new LockClaim{.claim_id = ++last_claim_id_,
+                                                 .range = lock.range,
+                                                 .is_blocking = is_blocking,
+                                                 .start_time = context_.runtime.get_time()},
+                                   [on_destroyed](LockClaim* pointer) mutable {
+                                     const std::unique_ptr<LockClaim> owner(pointer);
+                                     on_destroyed(*owner);
+                                   });
   file.claims.push_back(claim);
   if (is_blocking) {
     file.blocking_claims[lock.range] = claim.get();
@@ -245,12 +247,13 @@ bool LockTable::is_behind_claim(const File& file, const LockRange& range) {
   return file.blocking_claims.contains(range) && !file.delegation.covers_range(range);
 }
 
-// After a recall, a local waiter must claim the range, which queues it behind the other sessions.
+// After a recall, a local waiter must claim the range. It runs first, so that its claim is part of
+// the request that returns the range.
 void LockTable::handle_unlock(const LockTarget& target, File& file) {
+  schedule_local_waiters(target, file);
   if (file.recall_generation != 0) {
     return_unused_ranges(target, file);
   }
-  schedule_local_waiters(target, file);
 }
 
 void LockTable::schedule_local_waiters(const LockTarget& target, const File& file) {
@@ -333,6 +336,9 @@ void LockTable::send_request(const LockTarget& target, File& file) {
     encoded.set_claim_id(claim->claim_id);
     *encoded.mutable_range() = encode_lock_range(claim->range);
     encoded.set_is_blocking(claim->is_blocking);
+    encoded.set_wait_duration_us((context_.runtime.get_time() - claim->start_time) /
+                                 std::chrono::microseconds(1));
+    encoded.set_is_new(!std::exchange(claim->is_sent, true));
   }
   // The shard refuses claims on a file whose creation it has not applied.
   const int claim_count = body.claims_size();

@@ -24,6 +24,8 @@ struct LockClaim {
   uint64_t claim_id = 0;
   LockRange range;
   bool is_blocking = false;
+  bool is_sent = false;
+  TimePoint start_time;  // Of the call, which may have waited before it made this claim.
   std::optional<Result<std::optional<LockRange>>> outcome;  // The conflict, or none for a grant.
   WaitQueue waiters;
 };

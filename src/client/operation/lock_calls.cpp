@@ -9,11 +9,17 @@ Result<std::optional<FileLock>> OperationAttempt::lock_range(const FileLock& loc
     // The shard may require a lease on the file. A reference keeps this one.
     RETURN_IF_ERROR(get_access(lock.target.inode_id));
   }
+  if (!state_.is_waiting_for_lock) {
+    state_.lock_start_time = session_->context.runtime.get_time();
+  }
   auto conflict = session_->locks.lock_range(lock, action, state_.lock_claim);
   state_.is_waiting_for_lock = !conflict && conflict.error().code == kWouldBlock;
   if (!state_.is_waiting_for_lock) {
     state_.lock_wait.reset();
     return conflict;
+  }
+  if (state_.lock_claim) {
+    state_.lock_claim->start_time = state_.lock_start_time;
   }
   if (action == LockAction::kWait && lock.target.family == proto::LOCK_FAMILY_FCNTL) {
     if (!state_.lock_wait) {

@@ -41,6 +41,7 @@ struct OperationState {
   std::optional<Sequence> save_sequence;
   std::shared_ptr<LockClaim> lock_claim;
   std::shared_ptr<LockWait> lock_wait;
+  TimePoint lock_start_time;
   bool is_waiting_for_lock = false;
   std::unique_ptr<MutationReplay> replay;  // Set once a pending mutation is applied.
 

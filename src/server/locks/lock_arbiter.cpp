@@ -16,6 +16,7 @@ namespace epochfs::server {
 namespace {
 
 constexpr Duration kRecallRepeatInterval = std::chrono::seconds(1);
+constexpr uint64_t kMaxWaitMicroseconds = uint64_t{1} << 48U;  // Prevents an overflow.
 constexpr LockRange kWholeFileShared{.mode = proto::LOCK_MODE_SHARED};
 constexpr LockRange kWholeFileExclusive{.mode = proto::LOCK_MODE_EXCLUSIVE};
 
@@ -87,7 +88,7 @@ void LockArbiter::shrink_delegation(SessionId session_id, const proto::LockReque
   retained.add_ranges(request.retained());
   for (const proto::LockClaim& claim : request.claims()) {
     if (const LockRange range = decode_lock_range(claim.range());
-        session.delegation.covers_range(range)) {
+        !claim.is_new() && session.delegation.covers_range(range)) {
       PROBE("locks.grant_crossed_request");
       retained.add_range(range);
       session.confirmed_generation = 0;
@@ -110,11 +111,16 @@ void LockArbiter::replace_claims(
   });
   for (const proto::LockClaim& claim : claims) {
     if (new_ids.erase(claim.claim_id()) != 0) {
-      claims_.push_back({.session_id = session_id,
-                         .claim_id = claim.claim_id(),
-                         .range = decode_lock_range(claim.range()),
-                         .is_blocking = claim.is_blocking(),
-                         .generation = ++context_.last_generation});
+      const TimePoint start_time =
+          context_.shard.get_runtime().get_time() -
+          std::chrono::microseconds(std::min(claim.wait_duration_us(), kMaxWaitMicroseconds));
+      claims_.insert(std::ranges::upper_bound(claims_, start_time, {}, &Claim::start_time),
+                     {.session_id = session_id,
+                      .claim_id = claim.claim_id(),
+                      .range = decode_lock_range(claim.range()),
+                      .is_blocking = claim.is_blocking(),
+                      .generation = ++context_.last_generation,
+                      .start_time = start_time});
     }
   }
 }
@@ -204,13 +210,16 @@ bool LockArbiter::has_other_holder(SessionId session_id, const LockRange& range)
 }
 
 void LockArbiter::update_recall(SessionId session_id, Session& session) {
-  const auto latest = std::find_if(claims_.rbegin(), claims_.rend(), [&](const Claim& claim) {
-    return claim.session_id != session_id && sessions_.at(claim.session_id).responder &&
-           session.delegation.find_conflict(claim.range);
-  });
-  if (latest == claims_.rend()) {
+  uint64_t latest_generation = 0;
+  for (const Claim& claim : claims_) {
+    if (claim.generation > latest_generation && claim.session_id != session_id &&
+        session.delegation.find_conflict(claim.range) && sessions_.at(claim.session_id).responder) {
+      latest_generation = claim.generation;
+    }
+  }
+  if (latest_generation == 0) {
     session.recall.reset();
-  } else if (!session.recall || session.recall->generation < latest->generation) {
+  } else if (!session.recall || session.recall->generation < latest_generation) {
     Recall& recall = session.recall.emplace(context_.shard.get_runtime());
     recall.generation = ++context_.last_generation;
     send_recall(session_id, recall);

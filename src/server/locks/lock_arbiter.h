@@ -68,6 +68,7 @@ class LockArbiter {
     LockRange range;
     bool is_blocking = false;
     uint64_t generation = 0;
+    TimePoint start_time;
     bool has_waited = false;
   };
 
