@@ -93,6 +93,7 @@ void UnusedLeaseSweeper::run_step() {
   }
   const std::deque<KeyRange>& own_ranges = allocator_.get_own_ranges();
   RangeMap<bool> unused_keys;
+  std::vector<InodeId> reserved_ids;
   for (uint64_t visit_count = 0; visit_count < kStepVisitCount && next_key_ < kAllKeys.end;
        ++visit_count) {
     const auto [run, mode] = cache_.get_leases().get_run(next_key_);
@@ -107,7 +108,16 @@ void UnusedLeaseSweeper::run_step() {
       range.end = std::min(range.end, Key{range.begin.inode_id + kStepVisitCount, 0});
       cache_.visit_inodes(range, [&](const Inode& inode) {
         ++visit_count;
-        add_unused_keys(inode, range, now, unused_keys);
+        // The kernel would have to drop the pages of a mapped file, even if it only reads them.
+        if (inode.page_reservation == nullptr) {
+          add_unused_keys(inode, range, now, unused_keys);
+        } else if (const Key key{inode.inode_id, kStatusPosition};
+                   range.contains(key) && cache_.get_mode(key) == proto::LEASE_MODE_EDGE_BACKED &&
+                   inode.last_change_sequence <= idle_sequence_ &&
+                   now - inode.page_reservation->use_time >=
+                       context_.options.exclusive_idle_timeout) {
+          reserved_ids.push_back(inode.inode_id);
+        }
       });
     }
     next_key_ = range.end;
@@ -119,16 +129,13 @@ void UnusedLeaseSweeper::run_step() {
     }
     ignores_demand_ = now - full_pass_time_ >= context_.options.exclusive_idle_timeout;
   }
-  unanswered_request_count_ =
-      relinquisher_.lower_to_shared(unused_keys, [this] { --unanswered_request_count_; });
+  const Task on_reply = [this] { --unanswered_request_count_; };
+  unanswered_request_count_ = relinquisher_.lower_to_shared(unused_keys, on_reply);
+  unanswered_request_count_ += relinquisher_.lower_to_exclusive(reserved_ids, on_reply);
 }
 
 void UnusedLeaseSweeper::add_unused_keys(const Inode& inode, const KeyRange& run, TimePoint now,
                                          RangeMap<bool>& keys) const {
-  // The kernel would have to drop the pages of a mapped file, even if it only reads them.
-  if (inode.page_reservation) {
-    return;
-  }
   const auto add_range = [&](const KeyRange& range) {
     if (range.overlaps(run)) {
       PROBE("client.unused_lease_swept");

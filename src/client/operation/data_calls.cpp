@@ -116,6 +116,7 @@ Result<void> OperationAttempt::reserve_pages(InodeId inode_id, uint64_t offset,
   const ShardCost need = plan.get_needed_space();
   RETURN_IF_ERROR(wait_for_space({&need, 1}));
   session_->cache.add_page_reservation(*inode);
+  inode->page_reservation->use_time = check.get_start_time();
   plan.update_pages(session_->grants);
   return {};
 }

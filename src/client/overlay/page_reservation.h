@@ -4,6 +4,8 @@
 
 #include <cstdint>
 
+#include "base/units.h"
+
 namespace epochfs::client {
 
 // The space that the write-back of a file's pages in the UpperCache may need. While a file has this
@@ -19,6 +21,7 @@ struct PageReservation {
   // The part of `total_growth` that is held in the space grant. The file's own reservation, from
   // fallocate, covers the rest.
   uint64_t held_bytes = 0;
+  TimePoint use_time;  // Of the latest Operation::reserve_pages.
 };
 
 }  // namespace epochfs::client
