@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <utility>
 
 #include "base/probe.h"
@@ -13,10 +14,11 @@ namespace epochfs::fuse {
 namespace {
 
 constexpr uint32_t kMaxRunningCount = 4;
+constexpr Duration kDiskTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
-// If the disk is full, exceeding the memory limit is better than losing the data.
+// If the disk is full or hangs, exceeding the memory limit is better than losing the data.
 void WriteBackQueue::run_request(const FuseRequestPointer& request) {
   const uint64_t file_offset = file_bytes_;
   if (running_count_ < kMaxRunningCount || !store_data(request->data)) {
@@ -32,7 +34,7 @@ void WriteBackQueue::start_request(const FuseRequestPointer& request) {
   ++running_count_;
   request->on_finished = [this] {
     --running_count_;
-    if (!queue_.empty()) {
+    if (file_ != nullptr) {
       runtime_.post_task(lifetime_.guard_callback([this] { start_queued_requests(); }));
     }
   };
@@ -40,37 +42,70 @@ void WriteBackQueue::start_request(const FuseRequestPointer& request) {
 }
 
 void WriteBackQueue::start_queued_requests() {
-  while (!queue_.empty() && running_count_ < kMaxRunningCount) {
-    const auto [request, file_offset, size_bytes] = std::move(queue_.front());
-    queue_.pop_front();
-    request->data_copy.resize(size_bytes);
-    request->data = request->data_copy;
-    const auto offset = static_cast<off_t>(file_offset);
-    if (std::cmp_not_equal(pread(file_.get(), request->data_copy.data(), size_bytes, offset),
-                           size_bytes)) {
-      spdlog::error("cannot read the queued pages of inode_id={}", request->file_id);
-      runner_.fail_request(request, std::errc::io_error);
-    } else if (request->handle != nullptr) {
-      start_request(request);
-    }
-    fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
-              static_cast<off_t>(size_bytes));
+  for (; !queue_.empty() && running_count_ < kMaxRunningCount; queue_.pop_front()) {
+    load_request(queue_.front());
   }
-  if (queue_.empty()) {
-    file_ = {};
+  if (running_count_ == 0 && file_ != nullptr) {
+    writers_.submit_job([file = std::move(file_)] {});  // Closing the file can block too.
     file_bytes_ = 0;
+    loaded_ranges_.clear();
   }
 }
 
+void WriteBackQueue::load_request(const QueuedRequest& queued) {
+  ++running_count_;
+  const auto data = std::make_shared<std::string>(queued.size_bytes, '\0');
+  const auto read_data = [file = file_, data,
+                          offset = static_cast<off_t>(queued.file_offset)]() mutable {
+    if (std::cmp_not_equal(pread(file->get(), data->data(), data->size(), offset), data->size())) {
+      data->clear();
+    }
+    file.reset();
+  };
+  runtime_.run_in_background(read_data, lifetime_.guard_callback([this, queued, data] {
+    --running_count_;
+    loaded_ranges_.push_back({queued.file_offset, queued.file_offset + queued.size_bytes});
+    const FuseRequestPointer& request = queued.request;
+    if (data->size() != queued.size_bytes) {
+      spdlog::error("cannot read the queued pages of inode_id={}", request->file_id);
+      runner_.fail_request(request, std::errc::io_error);
+    } else if (request->handle != nullptr) {
+      request->data_copy = std::move(*data);
+      request->data = request->data_copy;
+      start_request(request);
+    }
+    start_queued_requests();
+  }));
+}
+
+// Blocks the runtime, so that no further request is read before this data has left the memory.
 bool WriteBackQueue::store_data(std::string_view data) {
-  if (!file_.is_valid()) {
-    file_ = FileDescriptor(
-        open(directory_path_.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  const auto is_finished_within = [this](Duration timeout) {
+    return last_write_.wait_for(timeout) == std::future_status::ready;
+  };
+  if (last_write_.valid() && !is_finished_within(Duration::zero())) {
+    return false;
   }
-  const bool is_stored = std::cmp_equal(
-      pwrite(file_.get(), data.data(), data.size(), static_cast<off_t>(file_bytes_)), data.size());
-  file_bytes_ += is_stored ? data.size() : 0;
-  return is_stored;
+  if (file_ == nullptr) {
+    file_ = std::make_shared<FileDescriptor>();
+  }
+  const auto result = std::make_shared<std::promise<bool>>();
+  last_write_ = result->get_future();
+  writers_.submit_job([result, file = file_, path = directory_path_, copy = std::string(data),
+                       offset = static_cast<off_t>(file_bytes_),
+                       ranges = std::exchange(loaded_ranges_, {})] {
+    if (!file->is_valid()) {
+      *file = FileDescriptor(open(path.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    }
+    for (const ByteRange& range : ranges) {
+      fallocate(file->get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                static_cast<off_t>(range.begin), static_cast<off_t>(range.end - range.begin));
+    }
+    result->set_value(
+        std::cmp_equal(pwrite(file->get(), copy.data(), copy.size(), offset), copy.size()));
+  });
+  file_bytes_ += data.size();
+  return is_finished_within(kDiskTimeout) && last_write_.get();
 }
 
 }  // namespace epochfs::fuse

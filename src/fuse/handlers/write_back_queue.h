@@ -2,12 +2,15 @@
 
 #include <cstdint>
 #include <deque>
+#include <future>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/lifetime.h"
 #include "fuse/handlers/request_runner.h"
+#include "net/background_pool.h"
 
 namespace epochfs::fuse {
 
@@ -33,16 +36,20 @@ class WriteBackQueue {
 
   void start_request(const FuseRequestPointer& request);
   void start_queued_requests();
+  void load_request(const QueuedRequest& queued);
   [[nodiscard]] bool store_data(std::string_view data);
 
   Runtime& runtime_;
   RequestRunner& runner_;
   std::string directory_path_;
-  FileDescriptor file_;
+  std::shared_ptr<FileDescriptor> file_;  // Only jobs use it.
+  std::shared_future<bool> last_write_;
   uint64_t file_bytes_ = 0;
+  std::vector<ByteRange> loaded_ranges_;  // The next write frees their space.
   std::deque<QueuedRequest> queue_;
   uint32_t running_count_ = 0;
   Lifetime lifetime_;
+  net::BackgroundPool writers_{"write-back"};
 };
 
 }  // namespace epochfs::fuse
