@@ -3,9 +3,12 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <boost/system/system_error.hpp>
+#include <cerrno>
 #include <exception>
 #include <span>
 #include <string>
+#include <system_error>
 
 #include "cli/command.h"
 #include "monitor/log_format.h"
@@ -74,6 +77,14 @@ void refuse_empty_assignments(std::span<char*> arguments) {
   }
 }
 
+// The libraries throw these for a failure of pthread_create, without naming it.
+bool is_thread_start_error(const std::exception& error) {
+  const auto* standard_error = dynamic_cast<const std::system_error*>(&error);
+  const auto* boost_error = dynamic_cast<const boost::system::system_error*>(&error);
+  return (standard_error != nullptr && standard_error->code().value() == EAGAIN) ||
+         (boost_error != nullptr && boost_error->code().value() == EAGAIN);
+}
+
 int run_program(int argument_count, char** arguments) {
   open_standard_descriptors();
   CLI::App app("A write-back network file system for builds far from their servers.", "epochfs");
@@ -108,7 +119,10 @@ int main(int argument_count, char** arguments) {
   try {
     return epochfs::cli::run_program(argument_count, arguments);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "epochfs: {}\n", error.what());
+    fmt::print(stderr, "epochfs: {}{}\n", error.what(),
+               epochfs::cli::is_thread_start_error(error)
+                   ? "; cannot start a thread; raise TasksMax, pids.max or RLIMIT_NPROC"
+                   : "");
     return EXIT_FAILURE;
   }
 }

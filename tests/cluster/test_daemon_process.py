@@ -263,3 +263,12 @@ def test_a_daemon_under_nohup_survives_sighup(start_cluster, tmp_path):
         os.kill(get_mount_status(mount)["daemon_pid"], signal.SIGHUP)
         (cluster.mounts[0] / "file").write_text("data")
         assert (mount / "file").read_text() == "data"
+
+
+def test_a_mount_that_cannot_start_a_thread_names_the_cause(shared_cluster, tmp_path):
+    (tmp_path / "mount").mkdir()
+    limits = ["prlimit", f"--as={8 << 30}", f"--stack={16 << 30}"]  # No further stack fits.
+    command = [*limits, *make_mount_command(shared_cluster, tmp_path / "mount"), "--foreground"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 1
+    assert "cannot start a thread" in result.stderr
