@@ -53,7 +53,13 @@ class FakeShard final : public ShardContext {
   explicit FakeShard(const LeaseTableOptions& lease_options = {},
                      uint32_t format_version = kLatestFormatVersion);
 
-  Runtime& get_runtime() override { return process_; }
+  Runtime& get_runtime() override {
+    if (calls_until_stall && --*calls_until_stall == 0) {
+      calls_until_stall.reset();
+      process_.rewind_clocks(-std::chrono::minutes(1));
+    }
+    return process_;
+  }
   storage::RecordStore& get_records() override { return *records_; }
   [[nodiscard]] const proto::ClusterMap& get_cluster_map() const override { return cluster_map_; }
   [[nodiscard]] ShardId get_shard_id() const override { return kRootShardId; }
@@ -107,6 +113,8 @@ class FakeShard final : public ShardContext {
   [[nodiscard]] Space measure_stored_space() const;
 
   FakeLedger ledger;
+  // After this many calls of get_runtime, the clock advances by a minute within the running task.
+  std::optional<int> calls_until_stall;
   // Coordinators answer recalls of these sessions with `is_session_ended`.
   std::vector<SessionId> unknown_session_ids;
   // The callbacks of the SearchCheckRequests to other shards, which the test answers.
