@@ -111,6 +111,45 @@ class PageCacheRace : public testing::TestWithParam<int> {
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, 0), fmt::format("Which is: {}", EIO));
   }
 
+  // Another call takes the lock of the inode after a truncation, and waits for the fill.
+  Result<PagePointer> fault_after_unobserved_truncation(bool is_hidden) {
+    start_thread(0ms, [&](Thread& thread) {
+      thread.is_hidden = is_hidden;
+      ASSERT_OK(truncate_file(file_, 1));
+    });
+    std::optional<Result<PagePointer>> page;
+    start_thread(0ms, [&](Thread&) {
+      Semaphore& inode_lock = file_.get_inode().lock;
+      get_scheduler().wait_until("truncation", [&] { return inode_lock.has_writer(); });
+      const Semaphore::Guard lock(get_scheduler(), inode_lock, true);
+      get_scheduler().wait_until("fault", [&] { return page.has_value(); });
+    });
+    cluster_.run_for(kSchedulingDelay);
+    mount_.set_paused(true);
+    cluster_.run_for(2 * get_session_timeout(cluster_.get_options().lease_duration));
+    EXPECT_TRUE(remote_.write_file("/d/file", 1, "bb"));
+    mount_.set_paused(false);
+    start_thread(1s, [&](Thread&) {
+      const File file = open_file(mount_.get_machine(), "d/file", O_RDONLY).value();
+      page = read_page(file.handle, 0);
+    });
+    EXPECT_TRUE(cluster_.get_world().run_until([&] { return thread_count_ == 0; }, 30s));
+    return page.value();
+  }
+
+  // The write has changed the first byte of a mapped page, and the daemon receives none of its
+  // requests.
+  void kill_cached_write() {
+    fill_first_page();
+    mount_.set_paused(true);
+    start_thread(0ms, [&](Thread& thread) {
+      thread.signal = Signal::kFatal;
+      EXPECT_FALSE(write_file(file_, 0, "b"));
+    });
+    join_threads();
+    mount_.set_paused(false);
+  }
+
   void pause_before_setattr() {
     ASSERT_TRUE(cluster_.get_world().run_until(
         [&] { return file_.get_inode().is_write_back_blocked; }, 5s));
@@ -480,6 +519,33 @@ TEST_P(PageCacheRace, ARecallWaitsForTheSecondPartOfASplitAppend) {
   join_threads();
 }
 
+TEST_P(PageCacheRace, AnUntraceableAppendThatOutlastsItsSessionIsNotSplit) {
+  const std::string part(2 * kPageBytes, 'b');
+  bool is_extended = false;
+  start_thread(0ms, [&](Thread&) {
+    Machine& machine = mount_.get_machine();
+    const File file = open_file(machine, "d/file", O_WRONLY | O_APPEND).value();
+    fuse_file_info info = file.handle->info;
+    info.lock_owner = info.fh;
+    const Semaphore::Guard lock(get_scheduler(), file.get_inode().lock, true);
+    const auto send_part = [&](uint64_t offset) {
+      return machine.connection.send_request("WRITE",
+                                             make_write(file.get_inode().id, info, offset, part));
+    };
+    ASSERT_OK(send_part(2 * kPageBytes));
+    get_scheduler().wait_until("buffer", [&] { return is_extended; });
+    EXPECT_FALSE(send_part(4 * kPageBytes));
+  });
+  cluster_.run_for(kSchedulingDelay);
+  mount_.set_paused(true);
+  cluster_.run_for(2 * get_session_timeout(cluster_.get_options().lease_duration));
+  ASSERT_OK(remote_.write_file("/d/file", 4 * kPageBytes, "c"));
+  mount_.set_paused(false);
+  start_thread(1s, [&](Thread&) { is_extended = true; });
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file").value().substr(2 * kPageBytes), part + "c");
+}
+
 TEST_P(PageCacheRace, TheSecondPartOfAWriteAndAFillOfItsPageCompleteDuringARecall) {
   start_thread(0ms, [&](Thread& thread) {
     thread.scheduling_delay = kSchedulingDelay;
@@ -834,6 +900,35 @@ TEST_P(PageCacheRace, AWriteThatIsKilledWhileItWaitsForTheLeaseChangesNoPage) {
   join_threads();
   EXPECT_THAT(file_.get_inode().pages, testing::IsEmpty());
   cluster_.heal_all_cuts();
+}
+
+TEST_P(PageCacheRace, AFaultSucceedsAfterATruncationWhoseReturnWasNotObserved) {
+  EXPECT_TRUE(fault_after_unobserved_truncation(/*is_hidden=*/false));
+}
+
+TEST_P(PageCacheRace, AFaultSucceedsAfterSuchATruncationFromAnotherPidNamespace) {
+  const Result<PagePointer> page = fault_after_unobserved_truncation(/*is_hidden=*/true);
+  const int error_number = page ? 0 : static_cast<int>(page.error().code);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, 0) << "bug 401",
+                          fmt::format("Which is: {}", EIO));
+}
+
+TEST_P(PageCacheRace, ALoadDoesNotShowAKilledCachedWrite) {
+  kill_cached_write();
+  char value = 0;
+  start_thread(0ms, [&](Thread&) { value = load_byte(0); });
+  join_threads();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, 'a') << "bug 25", "Which is: 'b'");
+}
+
+TEST_P(PageCacheRace, ACloseFromAnotherPidNamespaceDropsThePageOfAKilledWrite) {
+  kill_cached_write();
+  start_thread(0ms, [&](Thread& thread) {
+    thread.is_hidden = true;
+    ASSERT_OK(flush_file(file_));
+    EXPECT_EQ(load_byte(0), 'a');
+  });
+  join_threads();
 }
 
 TEST_P(PageCacheRace, AWriteBeyondAnOutdatedSizeZeroesNoDataOfAHeldFill) {

@@ -13,6 +13,7 @@
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
+#include "fuse/process/thread_status.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -225,6 +226,27 @@ Result<void> Coherence::follow_page_truncation(Request& fill, const Resize& resi
   }
   watch_locked_resize(view.inode_id);
   RETURN_IF_ERROR(follow_resize(fill, view.inode_id, resize));
+  // The call may have returned, and the next holder of the inode's lock may sleep on this fill.
+  if (resize.thread_id != 0 && !kernel_.is_own_thread(resize.thread_id)) {
+    const SystemCall call = kernel_.read_system_call(resize.thread_id);
+    const std::optional<ThreadStatus> status = read_thread_status(resize.thread_id);
+    if (!status || (!status->is_runnable && !status->is_uninterruptible) || call.is_read ||
+        (resize.kind == RequestKind::kMutation &&
+         (call.data_change == DataChange::kAtOffset || call.data_change == DataChange::kAppend))) {
+      PROBE("fuse.stalled_resize_has_returned");
+      if (resize.is_applied) {
+        end_locked_resize(view.inode_id);
+      } else {
+        end_announced_write(view.inode_id);
+      }
+      return poll_request(fill);
+    }
+  }
+  // Without a store, the removal of a whole page is harmless.
+  if (inodes_.find_inode(view.inode_id)->mappable_count == 0 &&
+      fill.range.begin >= resize.size_bytes) {
+    return {};
+  }
   PROBE("fuse.fill_blocks_page_truncation");
   return make_error(std::errc::io_error,
                     "the kernel may zero the pages of inode_id={} from offset={} on", view.inode_id,

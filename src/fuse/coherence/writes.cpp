@@ -80,7 +80,10 @@ Result<void> Coherence::check_append_continuity(Request& request, client::Operat
     return {};
   }
   ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
-  if (call.write_bytes <= request.range.end - request.range.begin) {
+  // The length of a vectored, asynchronous or untraceable call is unknown. It continues if a wait
+  // for the lock of the inode has lasted since the previous part.
+  if (call.write_bytes == 0 ? !locked_resizes_.at(request.file_id).is_lock_contended
+                            : call.write_bytes <= request.range.end - request.range.begin) {
     return {};
   }
   PROBE("fuse.split_append_refused");

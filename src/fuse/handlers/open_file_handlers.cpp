@@ -182,10 +182,12 @@ void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) 
     }
   };
   // A killed write leaves its pages mapped and invalid, possibly without any request. Their next
-  // fill would overwrite the stores of other processes.
+  // fill would overwrite the stores of other processes. The signals of thread 0 are unknown.
+  const pid_t thread_id = fuse_req_ctx(handle)->pid;
   const KernelInode* inode = adapter.get_coherence().get_inodes().find_inode(inode_id);
   if (inode != nullptr && inode->may_be_mapped && inode->has_pages &&
-      is_exiting_by_signal(fuse_req_ctx(handle)->pid)) {
+      (thread_id == 0 ? adapter.may_have_changed_file(info->fh)
+                      : is_exiting_by_signal(thread_id))) {
     PROBE("fuse.killed_process_drops_pages");
     finish_flush = [&adapter, handle, inode_id, finish_flush] {
       adapter.get_coherence().run_after_write_back(make_object_range(inode_id),

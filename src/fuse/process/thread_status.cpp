@@ -62,6 +62,7 @@ ThreadStatus parse_thread_status(std::istream& stream) {
     values >> field;
     if (field == "State:") {
       status.is_runnable = (values >> std::ws).peek() == 'R';
+      status.is_uninterruptible = values.peek() == 'D';
     } else if (field == "Tgid:") {
       values >> status.process_id;
     } else if (field == "PPid:") {

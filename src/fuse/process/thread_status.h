@@ -20,6 +20,7 @@ struct ThreadStatus {
   pid_t process_id = 0;
   pid_t parent_process_id = 0;  // 0 if the parent is outside this PID namespace.
   bool is_runnable = false;
+  bool is_uninterruptible = false;  // As in a wait for a page or for the lock of an inode.
   uint32_t file_system_user_id = 0;
   uint32_t file_system_group_id = 0;
   std::vector<uint32_t> group_ids;  // Supplementary groups.

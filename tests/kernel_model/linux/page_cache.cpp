@@ -214,13 +214,18 @@ Result<PagePointer> read_page(const HandlePointer& handle, uint64_t index) {
   page->is_filled_by_fault = is_refusable_fill(*handle);
   wait_for_write_back(inode, {index, index});
   const uint64_t request_version = inode.machine.attribute_version;
-  const bool had_unannounced_write = inode.has_unannounced_write;
+  const auto blocks_smaller_size = [&] {
+    return inode.has_unannounced_write && inode.is_size_unstable;
+  };
+  const bool had_blocked_size = blocks_smaller_size();
+  const uint64_t refusal_count = get_probe_counter("fuse.fill_at_ignored_size");
   const Result<FuseReply> reply = inode.machine.connection.send_request(
       fmt::format("READ {:x} page={}", inode.id, index),
       make_read(inode.id, handle->info, index * kPageBytes, kPageBytes));
   finish_read(inode, {&page, 1}, request_version, reply);
   if (!reply && reply.error().code == std::errc::io_error &&
-      (had_unannounced_write || inode.has_unannounced_write)) {
+      (had_blocked_size || blocks_smaller_size()) &&
+      get_probe_counter("fuse.fill_at_ignored_size") != refusal_count) {
     PROBE("check.excluded_fill");
     return make_error(std::errc::io_error, "{}", kUnannouncedWriteMessage);
   }

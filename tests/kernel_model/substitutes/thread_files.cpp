@@ -20,6 +20,13 @@ namespace {
 using kernel_model::Signal;
 using kernel_model::Thread;
 
+char get_state(const Thread& thread) {
+  if (thread.is_runnable) {
+    return 'R';
+  }
+  return thread.wait_reason == "timer" || thread.wait_reason == "reply" ? 'S' : 'D';
+}
+
 std::optional<std::string> make_thread_file(const Thread& thread, std::string_view name) {
   if (name == "syscall") {
     return thread.is_runnable ? "running" : thread.system_call;
@@ -32,7 +39,7 @@ std::optional<std::string> make_thread_file(const Thread& thread, std::string_vi
   }
   if (name == "status") {
     return fmt::format("State: {}\nTgid: {}\nUid: {}\nSigPnd: {:x}\nCapEff: {:x}\n",
-                       thread.is_runnable ? 'R' : 'S', thread.id, thread.user_id,
+                       get_state(thread), thread.id, thread.user_id,
                        thread.signal == Signal::kFatal ? 1U << (SIGKILL - 1) : 0,
                        thread.user_id == 0 ? UINT32_MAX : 0);
   }
