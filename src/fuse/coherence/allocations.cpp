@@ -93,7 +93,7 @@ const Coherence::Resize* Coherence::find_punch(const Request& request) const {
 
 // Postpones `request` until the punch sleeps, and returns whether it does so on a page.
 Result<bool> Coherence::is_punch_blocked(Request& request, const Resize& resize) {
-  const SystemCall call = kernel_.read_system_call(resize.thread_id);
+  ASSIGN_OR_RETURN(const SystemCall call, inspect_thread(request, resize.thread_id));
   // The first poll lets the earlier replies reach the kernel.
   if (!std::exchange(request.follows_punch, true) || call.kind == SystemCallKind::kRunning) {
     return poll_request(request);

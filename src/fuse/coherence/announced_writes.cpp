@@ -266,18 +266,16 @@ Result<void> Coherence::follow_announced_write(Request& request, const client::I
     return {};
   }
   // A write faults in its buffer only after it has zeroed the gap.
-  if (std::ranges::any_of(activities_,
-                          [&](const auto& activity) {
-                            return has_held_request(activity.first, [&](const Request& other) {
-                              return other.kind == RequestKind::kPageFill &&
-                                     other.file_id != view.inode_id &&
-                                     other.thread_id == write.thread_id;
-                            });
-                          }) ||
-      kernel_.read_system_call(write.thread_id).is_faulting) {
+  if (std::ranges::any_of(activities_, [&](const auto& activity) {
+        return has_held_request(activity.first, [&](const Request& other) {
+          return other.kind == RequestKind::kPageFill && other.file_id != view.inode_id &&
+                 other.thread_id == write.thread_id;
+        });
+      })) {
     return {};
   }
-  return follow_page_truncation(request, write, view);
+  ASSIGN_OR_RETURN(const SystemCall call, inspect_thread(request, write.thread_id));
+  return call.is_faulting ? Result<void>() : follow_page_truncation(request, write, view);
 }
 
 }  // namespace epochfs::fuse

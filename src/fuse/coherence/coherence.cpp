@@ -219,6 +219,26 @@ Result<std::vector<std::string>> Coherence::read_paths(Request& request, const S
   return tl::unexpected(Error{kPostponed});
 }
 
+// Reads the system call of a thread that need not be waiting for `request`. It could be in execve,
+// which blocks /proc/PID/syscall while it waits for a FLUSH, so another thread reads that file.
+Result<SystemCall> Coherence::inspect_thread(Request& request, pid_t thread_id) {
+  if (const std::optional<SystemCall>& call = request.inspected_calls[thread_id]) {
+    return *call;
+  }
+  const auto call = std::make_shared<SystemCall>();
+  kernel_.run_inspection(
+      [call, thread_id, &kernel = kernel_] { *call = kernel.read_system_call(thread_id); },
+      [call, thread_id, &request, resume = make_resume_task(request)] {
+        request.inspected_calls[thread_id] = *call;
+        const size_t call_count = request.inspected_calls.size();
+        resume();
+        if (request.inspected_calls.size() == call_count) {  // It needs no further thread.
+          request.inspected_calls.clear();
+        }
+      });
+  return tl::unexpected(Error{kPostponed});
+}
+
 tl::unexpected<Error> Coherence::postpone_request(Request& request,
                                                   std::vector<RequestPointer>& waiters) {
   waiters.push_back(request.shared_from_this());

@@ -375,6 +375,7 @@ class Coherence final : public client::UpperCache {
 
   // coherence.cpp
   [[nodiscard]] bool may_be_open(const KernelInode& inode) const;
+  Result<SystemCall> inspect_thread(Request& request, pid_t thread_id);
   void track_request(Request& request);
   tl::unexpected<Error> postpone_request(Request& request, std::vector<RequestPointer>& waiters);
   tl::unexpected<Error> poll_request(Request& request);
@@ -546,7 +547,7 @@ class Coherence final : public client::UpperCache {
                     const Task& on_done);
   Result<void> follow_truncations(Request& fill);
   Result<void> prepare_fill(Request& request, client::Operation& operation, const OpenMode& mode);
-  [[nodiscard]] bool is_plain_read(Request& request, const OpenMode& mode);
+  Result<bool> is_plain_read(Request& request, const OpenMode& mode);
 
   // writes.cpp
   void record_failed_write(InodeId inode_id);

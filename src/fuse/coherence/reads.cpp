@@ -117,8 +117,10 @@ Result<void> Coherence::prepare_fill(Request& request, client::Operation& operat
   }
   // Each refusal takes round trips, so after the first one a read does not ask again.
   KernelInode& inode = *inodes_.find_inode(request.file_id);
-  if (!request.is_unreserved && !request.refuses_stores &&
-      !(inode.has_refused_pages && is_plain_read(request, mode))) {
+  if (!request.is_unreserved && inode.has_refused_pages) {
+    ASSIGN_OR_RETURN(request.is_unreserved, is_plain_read(request, mode));
+  }
+  if (!request.is_unreserved && !request.refuses_stores) {
     const Result<void> result = reserve_pages(operation, request.file_id, request.range);
     if (result || result.error().code == client::kWouldBlock) {
       return result;
@@ -131,7 +133,8 @@ Result<void> Coherence::prepare_fill(Request& request, client::Operation& operat
     }
   }
   request.is_unreserved = inode.has_refused_pages = true;
-  if (is_plain_read(request, mode)) {
+  ASSIGN_OR_RETURN(const bool is_read, is_plain_read(request, mode));
+  if (is_read) {
     // With the lease alone, a store that precedes that drop is kept unless it needs space.
     const Result<void> result = reserve_pages(operation, request.file_id, {});
     return !result && result.error().code == client::kWouldBlock ? result : Result<void>();
@@ -147,9 +150,9 @@ Result<void> Coherence::prepare_fill(Request& request, client::Operation& operat
 // Returns false for a fault in a mapping that may be writable, and while the caller is running.
 // Through a direct handle, only page faults and the relatives of splice fill pages. A read of
 // another file faults if its buffer is a mapping of this one.
-bool Coherence::is_plain_read(Request& request, const OpenMode& mode) {
+Result<bool> Coherence::is_plain_read(Request& request, const OpenMode& mode) {
   if (mode.is_mappable && !request.is_classified) {
-    const SystemCall call = kernel_.read_system_call(request.thread_id);
+    ASSIGN_OR_RETURN(const SystemCall call, inspect_thread(request, request.thread_id));
     request.is_classified = call.kind != SystemCallKind::kRunning;
     request.is_plain_read =
         (call.is_read && call.source_id.value_or(request.file_id) == request.file_id &&

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -65,6 +66,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   // The inodes that this removal or rename changes either only in the kernel or only in the client.
   std::vector<InodeId> misapplied_inode_ids;
   std::vector<PunchedPart> punched_parts;
+  std::map<pid_t, std::optional<SystemCall>> inspected_calls;  // See Coherence::inspect_thread.
   std::function<void()> close_path;   // Set if the daemon has opened the inode for this request.
   bool is_held = false;               // It was not answered in its first attempt.
   bool is_tracked = false;            // It is listed with the activity of `file_id`.

@@ -228,7 +228,7 @@ Result<void> Coherence::follow_page_truncation(Request& fill, const Resize& resi
   RETURN_IF_ERROR(follow_resize(fill, view.inode_id, resize));
   // The call may have returned, and the next holder of the inode's lock may sleep on this fill.
   if (resize.thread_id != 0 && !kernel_.is_own_thread(resize.thread_id)) {
-    const SystemCall call = kernel_.read_system_call(resize.thread_id);
+    ASSIGN_OR_RETURN(const SystemCall call, inspect_thread(fill, resize.thread_id));
     const std::optional<ThreadStatus> status = read_thread_status(resize.thread_id);
     if (!status || (!status->is_runnable && !status->is_uninterruptible) || call.is_read ||
         (resize.kind == RequestKind::kMutation &&
