@@ -154,7 +154,7 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
              inode->is_reported && !has_access_changed(request, inode_id, *view.access)) {
     record_attributes(*inode, view);  // The next open confirms the size.
   } else {
-    RETURN_IF_ERROR(open_unreachable_inode(request, inode_id, has_file_handle));
+    RETURN_IF_ERROR(open_unreachable_inode(request, inode_id));
     RETURN_IF_ERROR(confirm_attributes(request, view, has_file_handle));
   }
   if (const auto entry = moved_entries_.find({inode_id, request.thread_id});

@@ -160,6 +160,9 @@ class Coherence final : public client::UpperCache {
   // Returns the reply that instantiates the inode of a file handle, which has no name.
   Result<EntryReply> look_up_inode(Request& request, client::Operation& operation,
                                    InodeId inode_id);
+  // Returns nothing unless `name` is a temporary name; see temporary_names.cpp. Otherwise the reply
+  // must name the resulting regular file, or be absent for 0, and have no timeout.
+  std::optional<InodeId> look_up_temporary_name(const Request& request, std::string_view name);
   // Returns the reply to a request that has created or linked `child`.
   EntryReply make_entry(const Request& request, InodeId parent_id, std::string_view name,
                         const std::optional<client::InodeView>& child);
@@ -437,7 +440,7 @@ class Coherence final : public client::UpperCache {
                                                   Duration lease_timeout);
 
   // refreshes.cpp
-  Result<void> open_unreachable_inode(Request& request, InodeId inode_id, bool has_file_handle);
+  Result<void> open_unreachable_inode(Request& request, InodeId inode_id);
   Result<void> confirm_attributes(Request& request, const client::InodeView& view,
                                   bool has_file_handle = false);
   [[nodiscard]] bool is_shrink_blocked(InodeId inode_id);
@@ -474,6 +477,11 @@ class Coherence final : public client::UpperCache {
   Result<std::string> find_current_path(AccessUpdate& update, client::Operation& operation);
   Result<std::string> find_current_name(AccessUpdate& update, client::Operation& operation,
                                         InodeId parent_id, InodeId directory_id);
+
+  // temporary_names.cpp
+  void refresh_attributes(InodeId inode_id, pid_t thread_id, const KernelAttributes& expected,
+                          const Kernel::AttributeCallback& on_done, const Task& on_returned);
+  void open_temporary_name(InodeId inode_id, std::function<void(const Task& close_path)> on_done);
 
   // names.cpp
   void record_entry_change(const Request& request, InodeId directory_id);
@@ -666,6 +674,7 @@ class Coherence final : public client::UpperCache {
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;  // See claim_restart.
   // The name in the last LOOKUP of each of those threads, and whether it was found.
   absl::flat_hash_map<pid_t, std::pair<std::string, bool>> restarted_lookups_;
+  absl::flat_hash_map<std::string, InodeId> temporary_names_;
   RecalledNames recalled_names_;
   std::multimap<Key, RecalledNames::iterator> recalled_name_keys_;
   absl::flat_hash_set<InodeId> substituted_ids_;  // The inodes that have had a placeholder.

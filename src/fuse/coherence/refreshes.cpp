@@ -29,13 +29,9 @@ constexpr Duration kPathTimeout = std::chrono::seconds(1);
 
 // Without root, a refresh needs a descriptor. Opening the path can wait for the lock of a
 // directory, so a caller that may hold one waits for at most kPathTimeout.
-Result<void> Coherence::open_unreachable_inode(Request& request, InodeId inode_id,
-                                               bool has_file_handle) {
-  const KernelInode* inode = inodes_.find_inode(inode_id);
-  const bool needs_smaller_size =
-      has_file_handle && inode != nullptr && !inode->is_size_confirmed && inode->has_shrunk;
+Result<void> Coherence::open_unreachable_inode(Request& request, InodeId inode_id) {
   if (request.ignored_refresh_count != kRefreshImpossible || request.close_path ||
-      !(needs_smaller_size || has_uncertain_access(inode_id))) {
+      !has_uncertain_access(inode_id)) {
     return {};
   }
   ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
@@ -223,7 +219,7 @@ void Coherence::start_refresh(InodeId inode_id, pid_t thread_id) {
   };
   const auto call_stat = [=, this] {
     const KernelInode* current = inodes_.find_inode(inode_id);
-    kernel_.refresh_attributes(
+    refresh_attributes(
         inode_id, thread_id, expected,
         std::bind_front(&Coherence::finish_refresh, this, inode_id, thread_id,
                         current == nullptr ? 0 : current->notification_count, expected),

@@ -1,0 +1,95 @@
+// Temporary names, by which a daemon without root reaches an open file.
+//
+// A refresh needs a descriptor of the inode. Only root can open a file handle, the descriptors of a
+// caller may be unreadable, and the file may have no name. So the daemon looks up a name in the
+// root directory that it answers only for its own threads, and that the kernel takes for a hard
+// link.
+
+#include <fmt/core.h>
+
+#include <chrono>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr std::string_view kTemporaryNamePrefix = ".epochfs-refresh-\n";
+// The lookup waits for the lock of the root directory, whose holder may wait for the refresh.
+constexpr Duration kLookupTimeout = std::chrono::seconds(1);
+
+}  // namespace
+
+// Like Kernel::refresh_attributes, and repeats that with a temporary name if necessary.
+void Coherence::refresh_attributes(InodeId inode_id, pid_t thread_id,
+                                   const KernelAttributes& expected,
+                                   const Kernel::AttributeCallback& on_done,
+                                   const Task& on_returned) {
+  const auto is_repeated = std::make_shared<bool>(false);
+  const auto repeat_refresh = [=, this](const Task& close_path) {
+    kernel_.refresh_attributes(inode_id, thread_id, expected, on_done, [=] {
+      close_path();
+      on_returned();
+    });
+  };
+  kernel_.refresh_attributes(
+      inode_id, thread_id, expected,
+      [=, this](const std::optional<KernelAttributes>& attributes) {
+        // Only a regular file has a size or an OPEN. A notification suffices for a larger size.
+        const KernelInode* inode = inodes_.find_inode(inode_id);
+        *is_repeated = !attributes && inode != nullptr &&
+                       ((may_be_open(*inode) && inode->has_shrunk && !inode->is_size_confirmed) ||
+                        (inode->open_count != 0 && !inode->are_permissions_confirmed));
+        if (*is_repeated) {
+          open_temporary_name(inode_id, repeat_refresh);
+        } else {
+          on_done(attributes);
+        }
+      },
+      [=] {
+        if (!*is_repeated) {
+          on_returned();
+        }
+      });
+}
+
+void Coherence::open_temporary_name(InodeId inode_id,
+                                    std::function<void(const Task& close_path)> on_done) {
+  PROBE("fuse.temporary_name");
+  const std::string name = fmt::format("{}{}", kTemporaryNamePrefix, ++last_sequence_);
+  temporary_names_[name] = inode_id;
+  const auto callback = std::make_shared<decltype(on_done)>(std::move(on_done));
+  const auto finish_open = [this, name, callback](const Task& close_path) {
+    temporary_names_.erase(name);
+    std::exchange(*callback, [](const Task& close_late_path) { close_late_path(); })(close_path);
+  };
+  runtime_.start_timer(kLookupTimeout, lifetime_.guard_callback([=] { finish_open([] {}); }));
+  ++own_call_count_;
+  kernel_.look_up_path(name, [this, name, finish_open](InodeId, const Task& close_path) {
+    finish_open(close_path);
+    // This revalidation fails, so that the dentry does not keep the inode in the kernel.
+    kernel_.look_up_path(name, [this](InodeId, const Task& close_absent_path) {
+      --own_call_count_;
+      close_absent_path();
+    });
+  });
+}
+
+std::optional<InodeId> Coherence::look_up_temporary_name(const Request& request,
+                                                         std::string_view name) {
+  if (!name.starts_with(kTemporaryNamePrefix) || !is_own_request(request)) {
+    return std::nullopt;
+  }
+  const auto entry = temporary_names_.find(std::string(name));
+  if (entry == temporary_names_.end() || inodes_.find_inode(entry->second) == nullptr) {
+    return 0;
+  }
+  // The kernel then ignores the attributes in the reply, and so truncates no page.
+  inodes_.add_lookup(entry->second, /*is_directory=*/false).last_thread_id = 0;
+  kernel_.invalidate_inode(entry->second);
+  return entry->second;
+}
+
+}  // namespace epochfs::fuse
