@@ -22,6 +22,10 @@ Result<bool> Coherence::announce_write(Request& request, client::Operation& oper
   if (inode == nullptr || inode->open_count == 0) {
     return true;
   }
+  if (const auto writer = failed_writer_ids_.find(inode_id);
+      writer != failed_writer_ids_.end() && writer->second == request.thread_id) {
+    failed_writer_ids_.erase(writer);
+  }
   // notify_change repeats the GETXATTR before it sends the REMOVEXATTR.
   if (const auto state = append_states_.find(inode_id);
       state != append_states_.end() && state->second.is_refusal_pending &&

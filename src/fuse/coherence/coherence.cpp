@@ -130,8 +130,13 @@ void Coherence::finish_request(Request& request, std::errc code) {
       }
     }
   }
-  if (request.kind == RequestKind::kDirectWrite && request.is_written && code != std::errc{}) {
-    record_failed_write(request.file_id);
+  if (request.kind == RequestKind::kDirectWrite && code != std::errc{}) {
+    failed_writer_ids_[request.file_id] = request.thread_id;
+    if (request.is_written) {
+      record_failed_write(request.file_id);
+    }
+  } else if (request.kind == RequestKind::kDirectWrite || request.is_truncation) {
+    failed_writer_ids_.erase(request.file_id);
   }
   hold_start_times_.erase(request.arrival_sequence);
   held_request_count_ -= request.is_held ? 1 : 0;

@@ -542,6 +542,8 @@ class Coherence final : public client::UpperCache {
   Result<void> follow_revalidations(Request& open, InodeId inode_id);
 
   // truncations.cpp
+  Result<void> refuse_write_rollback(Request& request, const KernelInode& inode,
+                                     uint64_t size_bytes);
   Result<void> prepare_truncation(Request& request, client::Operation& operation,
                                   KernelInode& inode, uint64_t size_bytes);
   Result<void> raise_outdated_size(Request& request, client::Operation& operation, InodeId inode_id,
@@ -660,6 +662,8 @@ class Coherence final : public client::UpperCache {
   Resizes refresh_resizes_;
   Resizes announced_writes_;  // `is_applied` tells that the call has sent its WRITE or FALLOCATE.
   absl::flat_hash_map<InodeId, AppendState> append_states_;
+  // The thread of each file's last direct WRITE, if that failed and it has announced no call since.
+  absl::flat_hash_map<InodeId, pid_t> failed_writer_ids_;
   std::multimap<InodeId, ByteRange> unzeroed_ranges_;  // See fill_during_punch.
   uint64_t mapped_file_count_ = 0;                     // The inodes with `may_be_mapped`.
   absl::btree_multiset<InodeId> moving_directory_ids_;

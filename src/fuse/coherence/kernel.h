@@ -56,8 +56,9 @@ struct SystemCall {
   SystemCallKind kind = SystemCallKind::kUnknown;
   bool is_chown = false;
   DataChange data_change = DataChange::kUnknown;
-  uint64_t write_bytes = 0;        // The count of a write or pwrite.
-  bool is_faulting = false;        // Its stack shows a page fault.
+  bool is_write = false;     // It is write, io_submit or a similar call, and so no truncation.
+  uint64_t write_bytes = 0;  // The count of a write or pwrite.
+  bool is_faulting = false;  // Its stack shows a page fault.
   bool is_punching_pages = false;  // Its stack shows the truncate_pagecache_range of a fallocate.
   bool may_punch_pages = false;  // Its stack is unreadable, and it sleeps on a page in a fallocate.
   bool may_rename = false;       // It may be looking up the source or the target of a rename.

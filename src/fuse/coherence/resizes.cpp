@@ -231,8 +231,7 @@ Result<void> Coherence::follow_page_truncation(Request& fill, const Resize& resi
     ASSIGN_OR_RETURN(const SystemCall call, inspect_thread(fill, resize.thread_id));
     const std::optional<ThreadStatus> status = read_thread_status(resize.thread_id);
     if (!status || (!status->is_runnable && !status->is_uninterruptible) || call.is_read ||
-        (resize.kind == RequestKind::kMutation &&
-         (call.data_change == DataChange::kAtOffset || call.data_change == DataChange::kAppend))) {
+        (resize.kind == RequestKind::kMutation && call.is_write)) {
       PROBE("fuse.stalled_resize_has_returned");
       if (resize.is_applied) {
         end_locked_resize(view.inode_id);

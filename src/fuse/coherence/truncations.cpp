@@ -20,6 +20,7 @@ Result<void> Coherence::prepare_setattr(Request& request, client::Operation& ope
   }
   RETURN_IF_ERROR(follow_lookups(request, operation, inode_id));
   if (size_bytes) {
+    RETURN_IF_ERROR(refuse_write_rollback(request, *inode, *size_bytes));
     return prepare_truncation(request, operation, *inode, *size_bytes);
   }
   // Only the lock of the inode shows when an unknown thread has applied its reply.
@@ -28,6 +29,29 @@ Result<void> Coherence::prepare_setattr(Request& request, client::Operation& ope
   }
   record_lock_holder(request, inode_id);
   return confirm_size(request, operation, inode_id);
+}
+
+// If an extending write with O_DIRECT or from a submission queue fails, fuse_direct_IO truncates
+// the file to the kernel's size. That would remove what another client has appended. The kernel
+// ignores the error. Unlike a truncation by a program, this one follows no GETXATTR.
+Result<void> Coherence::refuse_write_rollback(Request& request, const KernelInode& inode,
+                                              uint64_t size_bytes) {
+  if (request.is_classified || inode.open_count == 0 || !inode.may_append_at(size_bytes)) {
+    request.is_classified = true;
+    return {};
+  }
+  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  request.is_classified = true;
+  // A write with an invalid buffer fails without a request.
+  const auto writer = failed_writer_ids_.find(request.file_id);
+  if (!call.is_write &&
+      (writer == failed_writer_ids_.end() || writer->second != request.thread_id)) {
+    return {};
+  }
+  PROBE("fuse.write_rollback_refused");
+  return make_error(std::errc::operation_canceled,
+                    "a failed write must not truncate inode_id={} to size_bytes={}",
+                    request.file_id, size_bytes);
 }
 
 Result<void> Coherence::prepare_truncation(Request& request, client::Operation& operation,
