@@ -106,11 +106,12 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
   // reaches the pages into which it copies. But a fill by another thread could block it.
   KernelInode& inode = *inodes_.find_inode(inode_id);
   const bool is_append = request.data_change == DataChange::kAppend;
+  const bool may_have_readers =
+      request.needs_current_offset || inode.open_count != inode.mappable_count ||
+      append_states_[inode_id].reader_thread_id.value_or(request.thread_id) != request.thread_id;
   if (const AppendState& state = append_states_[inode_id];
       is_append && would_resize(view) && state.raise_sequence == 0 && !state.has_size_waiter &&
-      inode.open_count == inode.mappable_count &&
-      state.reader_thread_id.value_or(request.thread_id) == request.thread_id &&
-      !is_raising_size(inode_id) && !may_have_pages(inode_id) &&
+      !may_have_readers && !is_raising_size(inode_id) && !may_have_pages(inode_id) &&
       !has_held_request(
           inode_id, [](const Request& other) { return other.kind == RequestKind::kPageFill; })) {
     record_size(inode, view.get_size_bytes());
@@ -119,29 +120,48 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
   }
   RETURN_IF_ERROR(confirm_size(request, operation, inode_id));
   AppendState& state = append_states_[inode_id];
-  if (request.holds_inode_lock && std::exchange(state.raise_sequence, 0) != 0 && is_append &&
-      std::ranges::count(state.informed_thread_ids, request.thread_id) == 0) {
+  request.may_be_misplaced |= state.raise_sequence != 0 &&
+                              request.data_change != DataChange::kAtOffset &&
+                              std::ranges::count(state.informed_thread_ids, request.thread_id) == 0;
+  if (request.holds_inode_lock) {
+    state.raise_sequence = 0;
+  }
+  if (request.may_be_misplaced && is_append && may_have_readers) {
     PROBE("fuse.append_refused");
     state.refused_thread_id = request.thread_id;
     state.is_refusal_pending = true;
     record_reply(request, 0, inode_id);
     return false;
   }
-  record_announcement(request, inode_id, view.get_size_bytes());
+  if (request.may_be_misplaced) {
+    RETURN_IF_ERROR(exclude_readers(request, inode_id));
+  }
+  record_announcement(request, inode_id, view.get_size_bytes(), request.may_be_misplaced);
   return true;
+}
+
+// The call may copy its data over that of another client, below the kernel's size. New reads wait
+// until it has returned. This lets the earlier ones finish, and then drops the pages.
+Result<void> Coherence::exclude_readers(Request& request, InodeId inode_id) {
+  if (!request.excludes_fills) {
+    PROBE("fuse.append_excludes_readers");
+    invalidate_attributes(inode_id);
+    RETURN_IF_ERROR(follow_threads(
+        request, find_threads({make_object_range(inode_id)}, /*is_held_only=*/true)));
+    if (!is_draining(inode_id, Drain::Phase::kPages) &&
+        has_held_request(
+            inode_id, [](const Request& other) { return other.kind == RequestKind::kPageFill; })) {
+      return poll_request(request);
+    }
+  }
+  return exclude_pages(request, inode_id, kAllPages);
 }
 
 void Coherence::require_current_offset(Request& request, InodeId inode_id) {
   end_announced_write(inode_id);
   record_lock_holder(request, inode_id);
-  const bool was_unknown =
-      std::exchange(request.data_change, DataChange::kAppend) == DataChange::kUnknown;
-  if (const auto state = append_states_.find(inode_id); state != append_states_.end()) {
-    state->second.has_size_waiter = true;
-    if (was_unknown) {
-      std::erase(state->second.informed_thread_ids, request.thread_id);
-    }
-  }
+  request.data_change = DataChange::kAppend;
+  request.needs_current_offset = true;
 }
 
 // The kernel ignores an error of the GETXATTR, but not that of the REMOVEXATTR.

@@ -252,6 +252,8 @@ class Coherence final : public client::UpperCache {
     bool has_lost_reservation = false;     // Since the last time that no range was left to drop.
     bool has_wrong_pages = false;          // Reads must wait until no range is left to drop.
     std::optional<ByteRange> erased_page;  // See fill_during_punch.
+    // What appends at an outdated size have copied into pages, by offset, until those are dropped.
+    std::multimap<uint64_t, std::string> misplaced_data;
 
     uint32_t fence_count = 0;
     uint32_t move_count = 0;           // The fences that only await the move of a dentry.
@@ -565,6 +567,9 @@ class Coherence final : public client::UpperCache {
   Result<void> prepare_direct_write(Request& request, const KernelInode& inode, bool is_append);
   Result<void> prepare_cached_write(Request& request, client::Operation& operation,
                                     std::string_view data);
+  void record_misplaced_data(Request& write, client::Operation& operation, std::string_view data);
+  Result<std::string> remove_misplaced_data(const Request& write_back, client::Operation& operation,
+                                            std::string_view data);
   Result<void> drop_refilled_pages(Request& write, const ByteRange& last_page,
                                    std::string_view data);
   void record_fill(const Request& fill, KernelInode& inode);
@@ -580,6 +585,7 @@ class Coherence final : public client::UpperCache {
   Result<void> classify_announcement(Request& request, InodeId inode_id);
   Result<bool> prepare_announced_write(Request& request, client::Operation& operation,
                                        InodeId inode_id);
+  Result<void> exclude_readers(Request& request, InodeId inode_id);
   void record_announcement(const Request& request, InodeId inode_id, uint64_t size_bytes,
                            bool is_misplaced = false);
   void record_announced_request(const Request& request, bool waits_for_lease);

@@ -47,7 +47,9 @@ void add_range(std::vector<ByteRange>& ranges, const ByteRange& added) {
 }  // namespace
 
 bool Coherence::Activity::blocks_reads() const {
-  return has_wrong_pages || std::ranges::any_of(held_requests, &Request::has_skipped_pages);
+  return has_wrong_pages || std::ranges::any_of(held_requests, [](const RequestPointer& request) {
+           return request->has_skipped_pages || request->may_be_misplaced;
+         });
 }
 
 bool Coherence::has_held_request(InodeId file_id,
@@ -207,6 +209,9 @@ void Coherence::finish_page_job(InodeId inode_id) {
   }
   if (activity.stale_ranges.empty()) {
     activity.has_wrong_pages = activity.has_lost_reservation = false;
+    if (std::ranges::none_of(activity.held_requests, &Request::may_be_misplaced)) {
+      activity.misplaced_data.clear();
+    }
   } else {
     start_page_job(inode_id);
   }

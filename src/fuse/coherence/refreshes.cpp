@@ -272,8 +272,8 @@ void Coherence::finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notif
   if (const auto state = append_states_.find(inode_id); state != append_states_.end()) {
     state->second.has_size_waiter = false;
     for (const RequestPointer& request : activity.refresh_waiters) {
-      if (request->data_change != DataChange::kAppend && request->kind != RequestKind::kPageFill &&
-          state->second.raise_sequence != 0) {
+      if (!request->data_change && request->thread_id != 0 &&
+          request->kind != RequestKind::kPageFill && state->second.raise_sequence != 0) {
         state->second.informed_thread_ids.push_back(request->thread_id);
       }
     }

@@ -76,7 +76,9 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   std::optional<DataChange> data_change;  // Of the call that this GETXATTR announces.
   std::vector<InodeId> watched_ids;  // Other clients must get its change of these before the reply.
   bool waits_for_watchers = false;
-  bool is_access_update = false;  // It is an AccessUpdate, and does not come from the kernel.
+  bool is_access_update = false;      // It is an AccessUpdate, and does not come from the kernel.
+  bool may_be_misplaced = false;      // That call may append at an outdated size.
+  bool needs_current_offset = false;  // It must then be refused.
   bool is_classified = false;
   bool has_passed_fence = false;
   bool has_claimed_restart = false;

@@ -22,6 +22,9 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   if (operation.get_pending_mutation() == nullptr) {
     request.is_pending = false;
     request.is_loading = false;
+    if (request.kind == RequestKind::kCachedWrite && options.is_append) {
+      record_misplaced_data(request, operation, data);
+    }
     RETURN_IF_ERROR(continue_write(request));
     RETURN_IF_ERROR(check_append_continuity(request, operation));
     RETURN_IF_ERROR(prepare_extension(request, operation, inode_id, range.end));
@@ -161,7 +164,7 @@ Result<void> Coherence::prepare_cached_write(Request& request, client::Operation
   }
   // The kernel exposes the pages of a misplaced append when its call ends.
   if (const auto write = announced_writes_.find(inode_id);
-      write != announced_writes_.end() && write->second.is_misplaced) {
+      write != announced_writes_.end() && write->second.is_misplaced && request.may_be_misplaced) {
     const ByteRange whole_pages{request.range.begin, page ? page->begin : request.range.end};
     if (whole_pages.begin < whole_pages.end && !std::exchange(request.excludes_fills, true)) {
       request.is_loading = true;
@@ -176,6 +179,39 @@ Result<void> Coherence::prepare_cached_write(Request& request, client::Operation
   }
   return page ? drop_refilled_pages(request, *page, data)
               : exclude_pages(request, inode_id, request.range);
+}
+
+void Coherence::record_misplaced_data(Request& write, client::Operation& operation,
+                                      std::string_view data) {
+  const std::optional<client::InodeView> view = operation.peek_attributes(write.file_id);
+  if (view && view->get_size_bytes() != write.range.begin &&
+      !std::exchange(write.may_be_misplaced, true)) {
+    activities_[write.file_id].misplaced_data.emplace(write.range.begin, data);
+  }
+}
+
+// Returns `data` with the file's bytes wherever a page still has those of a misplaced append.
+Result<std::string> Coherence::remove_misplaced_data(const Request& write_back,
+                                                     client::Operation& operation,
+                                                     std::string_view data) {
+  const ByteRange& range = write_back.range;
+  std::string result(data);
+  for (const auto& [first_offset, misplaced] : activities_.at(write_back.file_id).misplaced_data) {
+    const uint64_t begin = std::max(first_offset, range.begin);
+    const uint64_t end = std::min(first_offset + misplaced.size(), range.end);
+    if (begin >= end) {
+      continue;
+    }
+    PROBE("fuse.misplaced_data_removed");
+    ASSIGN_OR_RETURN(const std::string current,
+                     operation.read_data(write_back.file_id, begin, end - begin));
+    for (uint64_t offset = begin; offset < begin + current.size(); ++offset) {
+      if (data[offset - range.begin] == misplaced[offset - first_offset]) {
+        result[offset - range.begin] = current[offset - begin];
+      }
+    }
+  }
+  return result;
 }
 
 // The write-back of a refilled page would undo `write`, so it must precede it. But `write` may hold
@@ -318,7 +354,12 @@ Result<void> Coherence::write_back_pages(Request& request, client::Operation& op
       ASSIGN_OR_RETURN(punched_data, apply_punched_parts(request, data));
       data = punched_data;
     }
-    result = operation.write_data(inode_id, request.range.begin, data, {.is_write_back = true});
+    const auto write_pages = [&](std::string_view content) {
+      return operation.write_data(inode_id, request.range.begin, content, {.is_write_back = true});
+    };
+    result = activity == nullptr || activity->misplaced_data.empty()
+                 ? write_pages(data)
+                 : remove_misplaced_data(request, operation, data).and_then(write_pages);
   }
   if (result) {
     ++inodes_.find_inode(inode_id)->change_count;
