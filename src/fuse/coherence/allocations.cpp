@@ -8,11 +8,13 @@
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
+#include "model/limits.h"
 
 namespace epochfs::fuse {
 namespace {
 
-constexpr uint64_t kMaxErasedBytes = kMiB;
+constexpr uint64_t kMaxErasedBytes = 4 * kMiB;
+constexpr size_t kMaxFilledRangeCount = 256;
 
 std::optional<ByteRange> intersect_ranges(const ByteRange& first, const ByteRange& second) {
   const ByteRange range{std::max(first.begin, second.begin), std::min(first.end, second.end)};
@@ -72,15 +74,37 @@ Result<std::shared_ptr<const Coherence::Punch>> Coherence::prepare_punch(
   }
   RETURN_IF_ERROR(prepare_last_fill(operation, inode_id, /*size_bytes=*/0));
   RETURN_IF_ERROR(exclude_pages(request, inode_id, range));
+  // A download of the whole range could take hours, so only the blocks in use keep their content.
+  std::vector<ByteRange> used_ranges = filled_ranges_[inode_id];
+  if (const Activity* activity = find_activity(inode_id)) {
+    for (const RequestPointer& other : activity->held_requests) {
+      if (other->kind == RequestKind::kPageFill) {
+        used_ranges.insert(used_ranges.begin(), other->range);
+      }
+    }
+  }
+  if (inode->may_be_mapped || !used_ranges.empty()) {
+    used_ranges.insert(used_ranges.begin(), {range.begin, range.begin + kMiB});
+  }
   Punch punch{range};
-  if (inode->may_be_mapped || has_held_request(inode_id, [](const Request& other) {
-        return other.kind == RequestKind::kPageFill;
-      })) {
-    ASSIGN_OR_RETURN(punch.erased_data,
-                     operation.read_data(inode_id, range.begin,
-                                         std::min(range.end - range.begin, kMaxErasedBytes)));
+  for (const ByteRange& used : used_ranges) {
+    for (uint64_t offset = used.begin / kBlockBytes * kBlockBytes;
+         offset < used.end && punch.erased_parts.size() * kBlockBytes < kMaxErasedBytes;
+         offset += kBlockBytes) {
+      const std::optional<ByteRange> part = intersect_ranges({offset, offset + kBlockBytes}, range);
+      if (part && !punch.erased_parts.contains(part->begin)) {
+        ASSIGN_OR_RETURN(punch.erased_parts[part->begin],
+                         operation.read_data(inode_id, part->begin, part->end - part->begin));
+      }
+    }
   }
   return std::make_shared<const Punch>(std::move(punch));
+}
+
+void Coherence::record_filled_range(const Request& fill) {
+  std::vector<ByteRange>& ranges = filled_ranges_[fill.file_id];
+  ranges.insert(ranges.begin(), fill.range);
+  ranges.resize(std::min(ranges.size(), kMaxFilledRangeCount));
 }
 
 const Coherence::Resize* Coherence::find_punch(const Request& request) const {
@@ -136,9 +160,13 @@ Result<void> Coherence::fill_during_punch(Request& fill, std::string& data) {
     return follow_resize(fill, inode_id, *resize);
   }
   const Punch& punch = *resize->punch;
+  const auto erased = punch.erased_parts.find(
+      std::max(punch.range.begin, fill.range.begin / kBlockBytes * kBlockBytes));
   const std::optional<ByteRange> part =
-      intersect_ranges({fill.range.begin, fill.range.begin + data.size()},
-                       {punch.range.begin, punch.range.begin + punch.erased_data.size()});
+      erased == punch.erased_parts.end()
+          ? std::nullopt
+          : intersect_ranges({fill.range.begin, fill.range.begin + data.size()},
+                             {erased->first, erased->first + erased->second.size()});
   const bool is_read_ahead = fill.range.end - fill.range.begin > options_.page_bytes;
   const bool is_partial = fill.range.begin < punch.range.begin || punch.range.end < fill.range.end;
   if (part && is_partial && !is_read_ahead) {
@@ -156,8 +184,8 @@ Result<void> Coherence::fill_during_punch(Request& fill, std::string& data) {
     return {};
   }
   PROBE("fuse.fill_precedes_punch");
-  punch.erased_data.copy(&data[part->begin - fill.range.begin], part->end - part->begin,
-                         part->begin - punch.range.begin);
+  erased->second.copy(&data[part->begin - fill.range.begin], part->end - part->begin,
+                      part->begin - erased->first);
   if (is_partial) {
     kernel_.pass_inode_lock(
         inode_id, [this, inode_id, entry = unzeroed_ranges_.emplace(inode_id, *part)] {

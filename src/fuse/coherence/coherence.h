@@ -205,7 +205,6 @@ class Coherence final : public client::UpperCache {
   // Withdraws an announcement. Its repetition refuses an append whose offset may be outdated.
   void require_current_offset(Request& request, InodeId inode_id);
   [[nodiscard]] bool take_refusal(InodeId inode_id, pid_t thread_id);
-  [[nodiscard]] bool may_have_mappings() const { return mapped_file_count_ != 0; }
   // Applies `data` like a store to `request.range` of a mapping of `request.file_id`.
   Result<void> store_data(Request& request, client::Operation& operation, std::string_view data);
   // Postpones `request` until its thread is asleep or has returned from its call.
@@ -325,7 +324,7 @@ class Coherence final : public client::UpperCache {
   // A fallocate that zeroes a range of a file with mappings.
   struct Punch {
     ByteRange range;
-    std::string erased_data;  // The previous content of the start of `range`.
+    std::map<uint64_t, std::string> erased_parts;  // Some of its previous content, by offset.
   };
 
   // A system call that may still change the kernel's size or truncate its pages; see resizes.cpp.
@@ -573,7 +572,6 @@ class Coherence final : public client::UpperCache {
   Result<void> drop_refilled_pages(Request& write, const ByteRange& last_page,
                                    std::string_view data);
   void record_fill(const Request& fill, KernelInode& inode);
-  void record_mappable_page(KernelInode& inode);
   [[nodiscard]] bool may_have_refilled_page(const Request& write);
   void finish_cached_write(const Request& request, KernelInode& inode, uint64_t offset);
   static tl::unexpected<Error> make_unreserved_error(InodeId inode_id);
@@ -598,6 +596,7 @@ class Coherence final : public client::UpperCache {
   // allocations.cpp
   Result<std::shared_ptr<const Punch>> prepare_punch(Request& request, client::Operation& operation,
                                                      const ByteRange& range);
+  void record_filled_range(const Request& fill);
   Result<void> fill_during_punch(Request& fill, std::string& data);
   [[nodiscard]] const Resize* find_punch(const Request& request) const;
   Result<bool> is_punch_blocked(Request& request, const Resize& resize);
@@ -671,7 +670,8 @@ class Coherence final : public client::UpperCache {
   // The thread of each file's last direct WRITE, if that failed and it has announced no call since.
   absl::flat_hash_map<InodeId, pid_t> failed_writer_ids_;
   std::multimap<InodeId, ByteRange> unzeroed_ranges_;  // See fill_during_punch.
-  uint64_t mapped_file_count_ = 0;                     // The inodes with `may_be_mapped`.
+  // The latest fills of each mappable file, newest first.
+  absl::flat_hash_map<InodeId, std::vector<ByteRange>> filled_ranges_;
   absl::btree_multiset<InodeId> moving_directory_ids_;
   std::vector<Task> move_callbacks_;  // Run when the next of those has moved.
   uint64_t moving_lookup_count_ = 0;  // LOOKUP replies that named one of those.

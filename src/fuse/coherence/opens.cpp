@@ -139,7 +139,8 @@ void Coherence::close_file(InodeId inode_id, const OpenMode& mode) {
   inode->mappable_count -= mode.is_mappable && inode->mappable_count != 0 ? 1 : 0;
   if (mode.is_mappable && inode->mappable_count == 0) {
     inode->has_refused_pages = false;
-    mapped_file_count_ -= std::exchange(inode->may_be_mapped, false) ? 1 : 0;
+    inode->may_be_mapped = false;
+    filled_ranges_.erase(inode_id);
     recent_fills_.erase(inode_id);
     append_states_.erase(inode_id);
     end_announced_write(inode_id);

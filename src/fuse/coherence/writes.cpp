@@ -273,13 +273,8 @@ void Coherence::record_fill(const Request& fill, KernelInode& inode) {
   fills.precede_write = false;
   std::optional<pid_t>& reader_id = append_states_[fill.file_id].reader_thread_id;
   reader_id = reader_id.value_or(fill.thread_id) == fill.thread_id ? fill.thread_id : 0;
-  record_mappable_page(inode);
-}
-
-void Coherence::record_mappable_page(KernelInode& inode) {
-  if (inode.mappable_count != 0 && !std::exchange(inode.may_be_mapped, true)) {
-    ++mapped_file_count_;
-  }
+  inode.may_be_mapped = true;
+  record_filled_range(fill);
 }
 
 // The kernel unlocks the valid pages of a WRITE before it sends the request. If it then drops one,
@@ -301,7 +296,7 @@ void Coherence::finish_cached_write(const Request& request, KernelInode& inode, 
   const Activity* activity = find_activity(inode_id);
   const bool may_be_refilled = may_have_refilled_page(request);
   recent_fills_.erase(inode_id);
-  record_mappable_page(inode);
+  inode.may_be_mapped = inode.mappable_count != 0;
   std::ignore = begin_lease_timeout();
   if (request.refuses_stores) {
     discard_pages(inode_id, request.range);
