@@ -317,6 +317,8 @@ class Coherence final : public client::UpperCache {
     TimePoint probe_time;                                  // Of the next probe_stall.
     bool is_probe_due = false;
     uint32_t restart_count = 0;
+    InodeId starved_file_id = 0;  // See wait_for_starved_read.
+    TimePoint read_time;          // When that file was last in use.
 
     [[nodiscard]] bool contains_inode(InodeId inode_id) const;
   };
@@ -413,6 +415,8 @@ class Coherence final : public client::UpperCache {
   void review_invalidations();
   void review_drains();
   [[nodiscard]] bool advance_drain(Drain& drain);
+  [[nodiscard]] InodeId find_starved_file(const Drain& drain);
+  [[nodiscard]] bool wait_for_starved_read(Drain& drain, bool is_size_stable);
   [[nodiscard]] bool drop_reserved_pages(const Drain& drain);
   [[nodiscard]] bool pass_inode_locks(Drain& drain);
   [[nodiscard]] bool admit_page_requests(Drain& drain, InodeId inode_id);

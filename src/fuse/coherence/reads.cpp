@@ -95,6 +95,11 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
   RETURN_IF_ERROR(confirm_attributes(request, view));
   RETURN_IF_ERROR(fill_during_punch(request, *data));
   record_fill(request, *inode);
+  for (Drain& drain : drains_) {
+    if (drain.starved_file_id == inode_id) {
+      drain.read_time = runtime_.get_time();
+    }
+  }
   inode->has_pages = true;
   std::ignore = begin_lease_timeout();
   if (request.is_held || inode->mappable_count != 0) {

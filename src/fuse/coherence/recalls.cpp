@@ -19,6 +19,11 @@ constexpr Duration kRefreshTimeout = std::chrono::milliseconds(100);
 // At this interval, a drain checks whether the call for which it waits is stalled.
 constexpr Duration kProbeInterval = std::chrono::seconds(1);
 constexpr uint32_t kMaxDrainRestartCount = 4;
+// After a fill has missed this many leases, the next recall waits for its read. It does so for at
+// most kStarvedReadTimeout, and until the file has had no fill for kReadIdleTimeout.
+constexpr uint8_t kMaxMissedLeaseCount = 2;
+constexpr Duration kStarvedReadTimeout = std::chrono::seconds(1);
+constexpr Duration kReadIdleTimeout = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -31,7 +36,10 @@ bool Coherence::Drain::contains_inode(InodeId inode_id) const {
 bool Coherence::write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) {
   Drain drain{ranges, std::move(on_done), runtime_.get_time(), last_sequence_};
   drain.probe_time = drain.start_time + kProbeInterval;
-  if (pass_resizes(drain) && !has_activity(drain, &Activity::is_refreshing) &&
+  drain.starved_file_id = find_starved_file(drain);
+  drain.read_time = drain.start_time;
+  if (pass_resizes(drain) && drain.starved_file_id == 0 &&
+      !has_activity(drain, &Activity::is_refreshing) &&
       !has_activity(drain, &Activity::is_raising_size) && find_reserved_files(ranges).empty() &&
       find_threads(ranges, /*is_held_only=*/true).empty()) {
     return false;
@@ -70,9 +78,10 @@ bool Coherence::advance_drain(Drain& drain) {
   const bool is_size_stable =
       pass_resizes(drain) && !has_activity(drain, &Activity::is_raising_size);
   if (drain.phase == Drain::Phase::kResizes) {
-    if (!is_size_stable || has_activity(drain, time < drain.start_time + kRefreshTimeout
-                                                   ? &Activity::is_refreshing
-                                                   : &Activity::is_refresh_answered)) {
+    if (wait_for_starved_read(drain, is_size_stable) || !is_size_stable ||
+        has_activity(drain, time < drain.start_time + kRefreshTimeout
+                                ? &Activity::is_refreshing
+                                : &Activity::is_refresh_answered)) {
       return false;
     }
     drain.phase = Drain::Phase::kThreads;
@@ -91,6 +100,28 @@ bool Coherence::advance_drain(Drain& drain) {
   return (drain.phase == Drain::Phase::kWriteBacks ||
           (pass_inode_locks(drain) && drop_reserved_pages(drain))) &&
          is_size_stable;
+}
+
+InodeId Coherence::find_starved_file(const Drain& drain) {
+  const auto entry = std::ranges::find_if(activities_, [&](const auto& activity) {
+    return drain.contains_inode(activity.first) &&
+           has_held_request(activity.first, [](const Request& fill) {
+             return fill.missed_lease_count == kMaxMissedLeaseCount;
+           });
+  });
+  return entry == activities_.end() ? 0 : entry->first;
+}
+
+// Writers on two mounts can pass the lease on before each download of a read ends. Returns whether
+// the drain must still wait for such a read. Later direct writes wait for the drain.
+bool Coherence::wait_for_starved_read(Drain& drain, bool is_size_stable) {
+  const TimePoint time = runtime_.get_time();
+  if (!is_size_stable || has_held_request(drain.starved_file_id, &Request::is_loading) ||
+      has_activity(drain, &Activity::is_refreshing)) {
+    drain.read_time = time;
+  }
+  return drain.starved_file_id != 0 && time < std::min(drain.read_time + kReadIdleTimeout,
+                                                       drain.start_time + kStarvedReadTimeout);
 }
 
 // Before Linux 6.16, a page counts as clean while its write-back is queued behind a close, an fsync
@@ -275,6 +306,14 @@ void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_
       }
       if (has_status && may_be_open(inode)) {
         watch_locked_resize(inode_id);  // No drain precedes the end of a session.
+      }
+      if (const Activity* activity = has_status ? find_activity(inode_id) : nullptr) {
+        for (const RequestPointer& fill : activity->held_requests) {
+          if (fill->kind == RequestKind::kPageFill &&
+              fill->missed_lease_count < kMaxMissedLeaseCount) {
+            ++fill->missed_lease_count;
+          }
+        }
       }
       if (has_status && may_have_pages(inode_id)) {
         ++invalidations_.at(invalidation_id).pending_count;

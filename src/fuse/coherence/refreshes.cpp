@@ -158,8 +158,9 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
   }
   if (activity == nullptr || !activity->is_refreshing) {
     // The resize for which a drain waits may sleep on a fill that needs this refresh.
-    if (is_draining(inode_id, is_fill && has_resize(inode_id) ? Drain::Phase::kThreads
-                                                              : Drain::Phase::kResizes)) {
+    if (is_draining(inode_id, is_fill && (has_resize(inode_id) || request.missed_lease_count != 0)
+                                  ? Drain::Phase::kThreads
+                                  : Drain::Phase::kResizes)) {
       return postpone_request(request, drain_waiters_);
     }
     // So may the call of the previous refresh.
