@@ -253,6 +253,7 @@ void Coherence::record_lock_holder(Request& request, InodeId inode_id) {
 
 // Only the current holder of the inode's lock can append at the previous size.
 void Coherence::record_raised_size(InodeId inode_id) {
+  expire_outdated_sizes(inode_id);
   const KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode == nullptr || inode->mappable_count == 0 || inode->former_size_filter == 0) {
     return;

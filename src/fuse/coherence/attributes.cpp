@@ -367,7 +367,11 @@ void Coherence::record_size(KernelInode& inode, uint64_t size_bytes) {
     inode.unapplied_size_bytes.reset();
   }
   if (size_bytes != inode.reported.size_bytes) {
-    inode.record_former_size(std::exchange(inode.reported.size_bytes, size_bytes));
+    const uint64_t former_bytes = std::exchange(inode.reported.size_bytes, size_bytes);
+    inode.record_former_size(former_bytes);
+    ByteRange& sizes = inode.outdated_sizes;
+    sizes = {sizes.end == 0 ? former_bytes : std::min(sizes.begin, former_bytes),
+             std::max(sizes.end, former_bytes + 1)};
   }
   inode.min_size_bytes = std::min(inode.min_size_bytes, size_bytes);
 }

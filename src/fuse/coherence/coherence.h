@@ -216,6 +216,8 @@ class Coherence final : public client::UpperCache {
                                 const OpenMode& mode);
   Result<void> write_data(Request& request, client::Operation& operation, std::string_view data,
                           client::WriteOptions options);
+  // Must succeed between a successful write_data and the reply.
+  Result<void> raise_size_after_append(Request& request);
   // Fails a WRITE that may be an append at an outdated size. Its repetition finds the current size.
   tl::unexpected<Error> refuse_ambiguous_write(Request& request, client::Operation& operation);
   Result<void> allocate_range(Request& request, client::Operation& operation, uint64_t offset,
@@ -594,6 +596,7 @@ class Coherence final : public client::UpperCache {
   void watch_announced_write(InodeId inode_id);
   void end_announced_write(InodeId inode_id);
   void record_lock_holder(Request& request, InodeId inode_id);
+  void expire_outdated_sizes(InodeId inode_id);
   void record_raised_size(InodeId inode_id);
   Result<void> follow_announced_write(Request& request, const client::InodeView& view);
 

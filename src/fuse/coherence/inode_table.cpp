@@ -30,6 +30,11 @@ bool KernelInode::may_append_at(uint64_t offset) const {
   return offset == reported.size_bytes || (get_filter_bits(offset) & ~former_size_filter) == 0;
 }
 
+bool KernelInode::is_recent_size(uint64_t offset) const {
+  return offset == reported.size_bytes ||
+         (outdated_sizes.begin <= offset && offset < outdated_sizes.end && may_append_at(offset));
+}
+
 uint32_t hash_acl(const proto::Access& access) {
   const proto::ExtendedAttribute* acl = find_extended_attribute(access, kAccessAclName);
   return acl == nullptr ? 0 : static_cast<uint32_t>(std::hash<std::string>()(acl->value()));

@@ -24,6 +24,8 @@ struct KernelInode {
   void record_former_size(uint64_t size_bytes);
   // Whether an append that has not arrived yet can have taken `offset` from the kernel's size.
   [[nodiscard]] bool may_append_at(uint64_t offset) const;
+  // The same with far fewer false positives, but only for the resizes of other clients.
+  [[nodiscard]] bool is_recent_size(uint64_t offset) const;
 
   uint64_t lookup_count = 0;
   // The keys of its cached names. Some may be outdated or repeated.
@@ -37,8 +39,9 @@ struct KernelInode {
   int64_t reported_time_ns = 0;     // The modification time.
   uint64_t min_size_bytes = 0;      // The kernel's size is not below this.
   uint64_t former_size_filter = 0;  // A Bloom filter of the sizes that a WRITE may still have used.
-  uint64_t access_sequence = 0;     // Of the last request before its permissions or ACL changed.
-  uint64_t acl_sequence = 0;        // The same for its ACL, owner or group.
+  ByteRange outdated_sizes;      // Contains those of these sizes that another client has replaced.
+  uint64_t access_sequence = 0;  // Of the last request before its permissions or ACL changed.
+  uint64_t acl_sequence = 0;     // The same for its ACL, owner or group.
   // The size in the reply to a truncation by an unknown thread, until a refresh has found it.
   std::optional<uint64_t> unapplied_size_bytes;
   uint32_t acl_hash = 0;

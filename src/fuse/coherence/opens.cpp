@@ -101,7 +101,9 @@ OpenMode Coherence::open_file(pid_t thread_id, InodeId inode_id, int flags) {
   }
   restarted_calls_.erase(thread_id);
   if (KernelInode* inode = inodes_.find_inode(inode_id)) {
-    ++inode->open_count;
+    if (inode->open_count++ == 0) {
+      inode->outdated_sizes = {};  // The permission check of this call has updated the size.
+    }
     inode->mappable_count += mode.is_mappable ? 1 : 0;
     // The lookup of this call may have instantiated the inode with a size from before a change.
     if (!inode->is_size_confirmed) {

@@ -302,6 +302,7 @@ void Coherence::finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notif
     inode->are_permissions_confirmed = attributes->has_same_permissions(inode->reported);
     if (inode->is_size_confirmed) {
       inode->unapplied_size_bytes.reset();
+      expire_outdated_sizes(inode_id);
     }
     if (*attributes != expected && expected == inode->reported &&
         notification_count == inode->notification_count) {

@@ -61,6 +61,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   uint64_t arrival_sequence = 0;
   uint64_t resize_sequence = 0;       // Of the latest resize for which it has waited.
   uint64_t refreshed_size_bytes = 0;  // The size of the last refresh or raise_size for it.
+  uint64_t append_end_offset = 0;     // Of this direct WRITE, if it was appended beyond its offset.
   // Stores below this offset may be queued behind this truncation, and have lost their session.
   uint64_t lost_stores_end_offset = 0;
   // The inodes that this removal or rename changes either only in the kernel or only in the client.

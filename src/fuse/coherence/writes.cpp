@@ -58,6 +58,12 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   } else if (offset != range.begin || inode->former_size_filter != 0) {
     inode->record_former_size(range.end);
   }
+  if (inode->is_size_confirmed && offset == range.begin) {
+    inode->outdated_sizes = {};
+  }
+  if (request.kind == RequestKind::kDirectWrite && offset > range.begin) {
+    request.append_end_offset = offset + data.size();
+  }
   inode->has_extending_write |= range.end > inode->reported.size_bytes;
   inode->reported.size_bytes = std::max(inode->reported.size_bytes, range.end);
   if (inode->open_count == 1) {  // No call on another handle can lower the size later.
@@ -70,6 +76,41 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
     record_cleared_mode_bits(inode_id);
   }
   return {};
+}
+
+// The kernel takes the end of this append from its outdated offset. Each later append would then
+// have an outdated offset too.
+Result<void> Coherence::raise_size_after_append(Request& request) {
+  const InodeId inode_id = request.file_id;
+  KernelInode* inode = request.append_end_offset == 0 ? nullptr : inodes_.find_inode(inode_id);
+  if (inode == nullptr) {
+    return {};
+  }
+  if (!is_raising_size(inode_id) && !std::exchange(request.has_raised_size, true) &&
+      !inode->has_pages && !inode->has_shrunk &&
+      request.append_end_offset > inode->reported.size_bytes) {
+    PROBE("fuse.append_raises_size");
+    record_size(*inode, request.append_end_offset);
+    raise_size(inode_id, request.append_end_offset, [=, this] { expire_outdated_sizes(inode_id); });
+  }
+  return is_raising_size(inode_id) ? postpone_request(request, activities_.at(inode_id).waiters)
+                                   : Result<void>();
+}
+
+// The kernel has the reported size, so only the current holder of the inode's lock can append at
+// another one.
+void Coherence::expire_outdated_sizes(InodeId inode_id) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode == nullptr || inode->open_count == 0 || inode->has_shrunk ||
+      inode->outdated_sizes.end == 0) {
+    return;
+  }
+  kernel_.pass_inode_lock(inode_id, [this, inode_id, size_bytes = inode->reported.size_bytes] {
+    if (KernelInode* current = inodes_.find_inode(inode_id);
+        current != nullptr && current->reported.size_bytes == size_bytes) {
+      current->outdated_sizes = {};
+    }
+  });
 }
 
 // Fails the rest of an append that has outlasted a recall or its session, if another client has
@@ -113,6 +154,7 @@ tl::unexpected<Error> Coherence::refuse_ambiguous_write(Request& request,
   }
   if (KernelInode& inode = *inodes_.find_inode(request.file_id); inode.is_size_confirmed) {
     inode.former_size_filter = 0;
+    inode.outdated_sizes = {};
   }
   PROBE("fuse.ambiguous_write_refused");
   return make_error(

@@ -13,6 +13,9 @@ Result<bool> AppendDetector::detect_append(FuseRequest& request, client::Operati
   FuseAdapter& adapter = get_adapter(request.handle);
   const uint64_t offset = request.range.begin;
   const KernelInode* inode = adapter.get_coherence().get_inodes().find_inode(request.file_id);
+  if (!is_at_recent_size_) {
+    is_at_recent_size_ = inode != nullptr && inode->is_recent_size(offset);
+  }
   // Without the attributes, the attempt only waits.
   const std::optional<client::InodeView> view = operation.peek_attributes(request.file_id);
   if (inode == nullptr || (view ? view->get_size_bytes() == offset : !request.is_held)) {
@@ -32,11 +35,14 @@ Result<bool> AppendDetector::detect_append(FuseRequest& request, client::Operati
     case WritePosition::kEndOfFile:
       return true;
     case WritePosition::kAsynchronous:
-      if (view && !has_append_flag_ && inode->may_append_at(offset)) {
+      if (view && !has_append_flag_ && (*is_at_recent_size_ || inode->may_append_at(offset))) {
         return detect_asynchronous_append(request, operation);
       }
       break;
     case WritePosition::kUnknown:
+      if (view && !has_append_flag_ && *is_at_recent_size_) {
+        return adapter.get_coherence().refuse_ambiguous_write(request, operation);
+      }
       break;
   }
   // Below every size that the kernel may have, the call has RWF_NOAPPEND.

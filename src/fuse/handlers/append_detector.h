@@ -20,6 +20,7 @@ class AppendDetector {
   Result<bool> detect_asynchronous_append(FuseRequest& request, client::Operation& operation);
 
   bool has_append_flag_;                                      // Of the descriptor.
+  std::optional<bool> is_at_recent_size_;                     // When the WRITE arrived.
   std::shared_ptr<std::optional<bool>> is_submitted_append_;  // Null until it is requested.
 };
 
