@@ -140,21 +140,41 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
   return true;
 }
 
-// The call may copy its data over that of another client, below the kernel's size. New reads wait
-// until it has returned. This lets the earlier ones finish, and then drops the pages.
-Result<void> Coherence::exclude_readers(Request& request, InodeId inode_id) {
-  if (!request.excludes_fills) {
-    PROBE("fuse.append_excludes_readers");
-    invalidate_attributes(inode_id);
-    RETURN_IF_ERROR(follow_threads(
-        request, find_threads({make_object_range(inode_id)}, /*is_held_only=*/true)));
-    if (!is_draining(inode_id, Drain::Phase::kPages) &&
-        has_held_request(
-            inode_id, [](const Request& other) { return other.kind == RequestKind::kPageFill; })) {
-      return poll_request(request);
+// Each read begins with a GETATTR after the attributes have been invalidated.
+void Coherence::record_reader(const Request& request, InodeId inode_id) {
+  constexpr size_t kMaxReaderCount = 256;
+  if (const KernelInode* inode = inodes_.find_inode(inode_id);
+      inode && inode->mappable_count != 0) {
+    absl::btree_set<pid_t>& thread_ids = append_states_[inode_id].reading_thread_ids;
+    if (thread_ids.size() == kMaxReaderCount) {
+      thread_ids.erase(thread_ids.begin());
     }
+    thread_ids.insert(request.thread_id);
   }
-  return exclude_pages(request, inode_id, kAllPages);
+}
+
+// The call may copy its data over that of another client, below the kernel's size. New reads wait
+// until it has returned. This drops the pages until the earlier reads request no more of them.
+Result<void> Coherence::exclude_readers(Request& request, InodeId inode_id) {
+  constexpr uint8_t kMaxDropCount = 8;  // A mapping can request pages without end.
+  if (request.page_drop_count < kMaxDropCount && !is_draining(inode_id, Drain::Phase::kPages) &&
+      has_held_request(
+          inode_id, [](const Request& other) { return other.kind == RequestKind::kPageFill; })) {
+    request.excludes_fills = false;
+    resume_requests(activities_.at(inode_id).waiters);
+    return poll_request(request);
+  }
+  if (std::exchange(request.excludes_fills, true)) {
+    return {};
+  }
+  PROBE("fuse.append_excludes_readers");
+  ++request.page_drop_count;
+  invalidate_attributes(inode_id);
+  const absl::btree_set<pid_t>& thread_ids = append_states_[inode_id].reading_thread_ids;
+  invalidate_inodes({}, {thread_ids.begin(), thread_ids.end()},
+                    [this, inode_id, resume = make_resume_task(request)](
+                        const std::vector<InodeId>&) { drop_pages(inode_id, kAllPages, resume); });
+  return tl::unexpected(Error{kPostponed});
 }
 
 void Coherence::require_current_offset(Request& request, InodeId inode_id) {

@@ -161,6 +161,9 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
       entry != moved_entries_.end() && !entry->second.is_absent) {
     moved_entries_.erase(entry);
   }
+  if (has_file_handle) {
+    record_reader(request, inode_id);
+  }
   const KernelInode* known = inodes_.find_inode(inode_id);
   const bool drops_pages = known != nullptr && would_drop_pages(*known, view);
   if ((request.is_held || (drops_pages && known->open_count == 0)) && !is_own) {

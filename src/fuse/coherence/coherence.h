@@ -355,7 +355,8 @@ class Coherence final : public client::UpperCache {
   struct AppendState {
     std::optional<pid_t> reader_thread_id;  // Of all fills so far, or 0 for several.
     uint64_t raise_sequence = 0;  // Of the last raise_size, until the inode's lock has been free.
-    std::vector<pid_t> informed_thread_ids;  // They were in another call after that raise_size.
+    std::vector<pid_t> informed_thread_ids;     // They were in another call after that raise_size.
+    absl::btree_set<pid_t> reading_thread_ids;  // They may be in a cached read; see record_reader.
     bool has_size_waiter = false;     // A misplaced append has delayed the refresh of the size.
     pid_t refused_thread_id = 0;      // Its next append precedes a drain.
     bool is_refusal_pending = false;  // That thread has yet to send its REMOVEXATTR.
@@ -589,6 +590,7 @@ class Coherence final : public client::UpperCache {
   Result<void> classify_announcement(Request& request, InodeId inode_id);
   Result<bool> prepare_announced_write(Request& request, client::Operation& operation,
                                        InodeId inode_id);
+  void record_reader(const Request& request, InodeId inode_id);
   Result<void> exclude_readers(Request& request, InodeId inode_id);
   void record_announcement(const Request& request, InodeId inode_id, uint64_t size_bytes,
                            bool is_misplaced = false);

@@ -80,6 +80,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   bool is_access_update = false;      // It is an AccessUpdate, and does not come from the kernel.
   bool may_be_misplaced = false;      // That call may append at an outdated size.
   bool needs_current_offset = false;  // It must then be refused.
+  uint8_t page_drop_count = 0;        // See exclude_readers.
   bool is_classified = false;
   bool has_passed_fence = false;
   bool has_claimed_restart = false;
