@@ -66,6 +66,8 @@ void record_truncation(Call& call, uint64_t cell_count) {
   }
 }
 
+constexpr std::string_view kAmbiguousWriteMessage = "the write of a hidden thread may be an append";
+
 bool is_withdrawn(const Page& page) { return page.has_withdrawn_write && !page.is_valid; }
 
 // The cases of README.md in which the kernel alone can discard a store at `offset`.
@@ -143,6 +145,7 @@ bool RecordingProcess::finish_call(Call call, const Result<Value>& result,
     const bool is_explained =
         !mount_.is_running() || (error == EINTR && thread.signal == Signal::kFatal) ||
         (error == ENOSPC && state_.may_lack_space && (is_mapping || !call.writes.empty())) ||
+        result.error().message == kAmbiguousWriteMessage ||
         result.error().message == kUnannouncedWriteMessage ||
         result.error().message == kWriteBackErrorMessage ||  // See SimulatedMount::check_losses.
         ((error == EIO || error == ESTALE || is_mapping) &&
@@ -413,7 +416,14 @@ bool RecordingProcess::write_cells(Descriptor& descriptor, const CellRange& rang
   for (uint64_t index = 0; index < end_index; ++index) {
     call.writes.push_back({{Kind::kExistence, call.inode_id, index}, 1});
   }
-  const Result<void> result = write_file(descriptor.file, range.first_index * kCellBytes, data);
+  const uint64_t refusal_count = get_probe_counter("fuse.ambiguous_write_refused");
+  Result<void> result = write_file(descriptor.file, range.first_index * kCellBytes, data);
+  if (get_error(result) == ESTALE && !is_append &&
+      machine_.scheduler.get_current_thread().is_hidden &&
+      get_probe_counter("fuse.ambiguous_write_refused") != refusal_count) {
+    PROBE("check.excluded_write");
+    result.error().message = kAmbiguousWriteMessage;
+  }
   call.may_be_split = state_.may_lack_space || mount_.has_failed_since(call.start);
   record_zeroed_ranges(call, descriptor.file.get_inode());
   descriptor.has_unsaved_writes |= result.has_value();

@@ -219,7 +219,8 @@ class Coherence final : public client::UpperCache {
   // Must succeed between a successful write_data and the reply.
   Result<void> raise_size_after_append(Request& request);
   // Fails a WRITE that may be an append at an outdated size. Its repetition finds the current size.
-  tl::unexpected<Error> refuse_ambiguous_write(Request& request, client::Operation& operation);
+  tl::unexpected<Error> refuse_ambiguous_write(Request& request, client::Operation& operation,
+                                               std::string_view data);
   Result<void> allocate_range(Request& request, client::Operation& operation, uint64_t offset,
                               uint64_t size_bytes, const client::AllocationOptions& options);
   // Runs `on_done` once the page fills that the kernel has queued for the handle are answered.

@@ -145,12 +145,13 @@ void Coherence::record_failed_write(InodeId inode_id) {
 }
 
 tl::unexpected<Error> Coherence::refuse_ambiguous_write(Request& request,
-                                                        client::Operation& operation) {
+                                                        client::Operation& operation,
+                                                        std::string_view data) {
   // A cached write has confirmed the size before it locked its pages.
-  if (request.kind == RequestKind::kDirectWrite) {
-    if (Result<void> result = confirm_size(request, operation, request.file_id); !result) {
-      return tl::unexpected(std::move(result.error()));
-    }
+  if (request.kind == RequestKind::kCachedWrite) {
+    record_misplaced_data(request, operation, data);
+  } else if (Result<void> result = confirm_size(request, operation, request.file_id); !result) {
+    return tl::unexpected(std::move(result.error()));
   }
   if (KernelInode& inode = *inodes_.find_inode(request.file_id); inode.is_size_confirmed) {
     inode.former_size_filter = 0;

@@ -57,17 +57,20 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, size_t size_bytes, off_
 struct DataWriter {
   Result<void> operator()(FuseRequest& request, client::Operation& operation) {
     FuseAdapter& adapter = get_adapter(request.handle);
-    if (is_written) {
-      RETURN_IF_ERROR(operation.save_mutations());
-    } else {
+    // The kernel follows only a cached write with an FSYNC.
+    const bool needs_save = request.kind == RequestKind::kDirectWrite && (flags & O_DSYNC) != 0;
+    if (!is_written) {
       RETURN_IF_ERROR(write_data(adapter, request, operation));
       is_written = true;
-      // The kernel follows only a cached write with an FSYNC.
-      if (request.kind == RequestKind::kDirectWrite && (flags & O_DSYNC) != 0) {
+      if (needs_save) {
         adapter.get_runtime().post_task(
             [&adapter, held = request.get_pointer()] { adapter.get_runner().run_request(held); });
         return tl::unexpected(Error{kPostponed});
       }
+    }
+    RETURN_IF_ERROR(adapter.get_coherence().raise_size_after_append(request));
+    if (needs_save) {
+      RETURN_IF_ERROR(operation.save_mutations());
     }
     fuse_reply_write(request.handle, request.data.size());
     return {};

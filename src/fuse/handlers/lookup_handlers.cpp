@@ -191,6 +191,18 @@ Result<void> look_up_handle(InodeId inode_id, bool is_parent_lookup, FuseRequest
   return {};
 }
 
+Result<void> reply_to_temporary_name(const FuseRequest& request, InodeId inode_id) {
+  if (inode_id == 0) {
+    return tl::unexpected(Error{std::errc::no_such_file_or_directory});
+  }
+  FuseAdapter& adapter = get_adapter(request.handle);
+  fuse_entry_param entry{.ino = adapter.get_channel().get_node_id(inode_id)};
+  entry.attr.st_ino = inode_id;
+  entry.attr.st_mode = S_IFREG;
+  fuse_reply_entry(request.handle, &entry);
+  return {};
+}
+
 void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   if (const std::string_view text = name; text == "." || text == "..") {
     get_adapter(handle).run_request(handle,
@@ -202,6 +214,10 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
       [parent_id, name = std::string(name)](FuseRequest& request,
                                             client::Operation& operation) -> Result<void> {
         Coherence& coherence = get_adapter(request.handle).get_coherence();
+        if (const std::optional<InodeId> inode_id =
+                coherence.look_up_temporary_name(request, name)) {
+          return reply_to_temporary_name(request, *inode_id);
+        }
         RETURN_IF_ERROR(
             recheck_access(request, operation, coherence.resolve_placeholder(parent_id), X_OK));
         RETURN_IF_ERROR(recheck_lookup_path(request, operation, parent_id, name));
