@@ -291,7 +291,10 @@ Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs) 
   if (costs.size() > 1 && ++state_.space_request_count > kSpaceProbeInterval) {
     options.includes_window = false;
     if (state_.space_request_count % kSpaceProbeInterval == 0) {
-      requested.space = {};
+      // A directory's shard may have only its overdraft, but that of a new object has free space.
+      const auto creation =
+          std::ranges::find_if(costs, [](const ShardCost& cost) { return cost.space.inodes != 0; });
+      requested = {.shard_id = (creation != costs.end() ? creation : missing)->shard_id};
       std::ranges::for_each(costs, [&](const ShardCost& cost) { requested.space += cost.space; });
     }
   }
