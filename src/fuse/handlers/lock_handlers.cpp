@@ -4,11 +4,15 @@
 #include <sys/file.h>
 
 #include <cerrno>
+#include <chrono>
 
 #include "fuse/handlers/handlers.h"
 
 namespace epochfs::fuse {
 namespace {
+
+// Even a free lock takes round trips, so a periodic signal would otherwise cancel every attempt.
+constexpr Duration kUninterruptedDuration = std::chrono::milliseconds(500);
 
 proto::LockMode get_lock_mode(bool is_shared, bool is_exclusive) {
   if (is_exclusive) {
@@ -64,13 +68,14 @@ Result<void> check_no_deadlock(FuseRequest& request, const client::FileLock& loc
 }
 
 // An append takes its offset from the kernel's size. Under a lock, that must include the changes of
-// the previous holder. The lock is already granted, so an error or a signal only ends the wait.
+// the previous holder. The lock is already granted, so an error or a fatal signal only ends the
+// wait.
 Result<void> confirm_locked_size(FuseRequest& request, client::Operation& operation,
                                  const client::FileLock& lock) {
   if (!get_adapter(request.handle).may_have_changed_file(lock.file_handle)) {
     return {};
   }
-  request.is_cancelled_by_any_signal = true;
+  request.is_cancelled_by_any_signal = nullptr;
   request.reply_to_signal = [handle = request.handle] { fuse_reply_err(handle, 0); };
   const Result<void> result = get_adapter(request.handle)
                                   .get_coherence()
@@ -100,7 +105,13 @@ void run_lock_request(fuse_req_t handle, const client::FileLock& lock, client::L
         }
         return {};
       });
-  lock_request->is_cancelled_by_any_signal = action == client::LockAction::kWait;
+  if (action == client::LockAction::kWait) {
+    lock_request->is_cancelled_by_any_signal = [&adapter, lock,
+                                                start_time = std::chrono::steady_clock::now()] {
+      return adapter.get_client().find_local_conflict(lock) ||
+             std::chrono::steady_clock::now() >= start_time + kUninterruptedDuration;
+    };
+  }
   adapter.get_runner().run_request(lock_request);
 }
 

@@ -123,10 +123,11 @@ void RequestRunner::cancel_terminated_requests() {
       continue;
     }
     const std::optional<ThreadStatus> status = read_thread_status(request->caller.get_thread_id());
-    if (request->is_cancelled_by_any_signal || (status && status->has_fatal_signal)) {
+    const auto& is_cancelled = request->is_cancelled_by_any_signal;
+    if ((is_cancelled && is_cancelled()) || (status && status->has_fatal_signal)) {
       PROBE("fuse.request_interrupted");
       fail_request(request, std::errc::interrupted);
-    } else if (status) {
+    } else if (status || is_cancelled) {
       interrupt_timer_.start_once(kSignalPollInterval, [this] { cancel_terminated_requests(); });
     }
   }

@@ -35,7 +35,8 @@ struct FuseRequest : Request {
   InodeId addressed_inode_id = 0;  // See FuseChannel::get_dispatched_inode_id.
   Caller caller;
   Body body;
-  bool is_cancelled_by_any_signal = false;
+  // Optional. Whether a signal that does not end the process cancels the request now.
+  std::function<bool()> is_cancelled_by_any_signal;
   Task reply_to_signal;  // Optional. Answers the request in place of EINTR.
   Task on_finished;      // Optional. Runs after the reply, possibly within an attempt.
   // Bulk input. Points into the receive buffer, and is copied only if the request waits.
