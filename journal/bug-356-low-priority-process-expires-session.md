@@ -1,0 +1,28 @@
+# Bug 356: a process of low priority blocks a recall
+
+Status: partly fixed.
+
+Found by an independent tester (a model).
+
+## Symptom
+
+Beside an unrelated `SCHED_IDLE` process on a busy CPU, a recall waited until the session expired.
+
+## Cause
+
+The stall probe waited until each runnable thread had used 10 ms of CPU.
+
+## Fix
+
+After 100 ms the daemon reads the thread's kernel stack. One that an interrupt has preempted in user mode holds no
+lock and has applied every reply. Reading a stack needs root, so the bug remains on other mounts. It also remains
+for a thread that is preempted in a system call.
+
+## Tests
+
+`tests/reproducers/sharing/low_priority_process_expires_session.py` failed before the fix, and passed in one run
+with it.
+
+## Cost
+
+The daemon preempts such a thread every 100 ms.
