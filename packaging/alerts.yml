@@ -53,7 +53,7 @@ groups:
           summary: The servers have lost a state that mount {{ $labels.instance }} had used
           description: Its calls fail until it is mounted again. See "Back up and restore".
 
-      # An unreachable holder normally delays a request for one lease period, by default 20 s.
+      # An unreachable holder normally delays a request for 1.25 lease periods, by default 25 s.
       - alert: EpochfsRecallStuck
         expr: epochfs_shard_longest_lease_wait_seconds > 60
         labels: {severity: critical}

@@ -47,7 +47,7 @@ void add_local_cluster_options(CLI::App& command, local_cluster::LocalClusterOpt
   command.add_option("--bandwidth", options.bandwidth, "Rate of each site's link; 0 is unlimited")
       ->type_name("RATE")
       ->check(make_validator(config::parse_bits_per_second));
-  command.add_option("--lease", options.lease, "How long an unreachable mount keeps its leases")
+  command.add_option("--lease", options.lease, "How long an unreachable mount uses its leases")
       ->type_name("DURATION")
       ->check(make_validator(config::parse_duration));
 }
