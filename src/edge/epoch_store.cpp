@@ -84,6 +84,7 @@ void EpochStore::append_epoch(SessionLog& log, proto::EdgeEpoch epoch) {
   proto::EdgeLogRecord record;
   record.set_first_sequence(epoch.first_sequence());
   record.set_last_sequence(epoch.last_sequence());
+  record.set_is_unbacked(epoch.is_unbacked());
   record.set_change_set(std::move(*epoch.mutable_change_set()));
   write_record(log, std::move(record));
 }
@@ -173,6 +174,7 @@ std::vector<proto::EdgeEpoch> EpochStore::read_epochs(const SessionLog& log,
     proto::EdgeEpoch& epoch = epochs.emplace_back();
     epoch.set_first_sequence(record.first_sequence());
     epoch.set_last_sequence(record.last_sequence());
+    epoch.set_is_unbacked(record.is_unbacked());
     epoch.set_change_set(std::move(*record.mutable_change_set()));
   }
   return epochs;

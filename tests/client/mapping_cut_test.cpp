@@ -86,5 +86,17 @@ TEST_F(MappingCut, ALostWriteBackDiscardsNoOtherMutationThatHasReturned) {
   EXPECT_THAT(other_.list_directory("/d/own").value(), testing::ElementsAre("earlier", "first"));
 }
 
+TEST_F(MappingCut, ALostWriteBackLeavesNoRejectedSession) {
+  share_file();
+  const SessionId session_id = mapper_.get_status().session_id;
+  cluster_.cut_site(0);
+  ASSERT_OK(write_back_page(0));
+  ASSERT_OK(other_.write_file("/d/mapped", 0, "other"));
+  cluster_.heal_all_cuts();
+  cluster_.run_for(20s);
+  EXPECT_EQ(mapper_.get_client().get_discard_count(), 1);
+  EXPECT_FALSE(cluster_.query_session(session_id)->has_rejected_epoch());
+}
+
 }  // namespace
 }  // namespace epochfs::client

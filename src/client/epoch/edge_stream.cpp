@@ -110,6 +110,7 @@ EdgeStream::SharedAppend EdgeStream::build_append() const {
     proto::EdgeEpoch& copy = *request.add_epochs();
     copy.set_first_sequence(epoch->first_sequence);
     copy.set_last_sequence(epoch->last_sequence);
+    copy.set_is_unbacked(!epoch->is_edge_backed);
     copy.set_change_set(
         epoch->is_pending
             ? ChangeSetWriter(epoch->first_sequence, epoch->last_sequence, 0).take_result({})

@@ -175,7 +175,7 @@ void EdgeRecovery::handle_run_result(const Result<void>& result) {
     PROBE("coordinator.epochs_recovered");
     epochs_.remove_committed_run();
   } else if (!epochs_.shorten_rejected_run()) {
-    finish_recovery(result);
+    finish_recovery(epochs_.is_first_epoch_unbacked() ? Result<void>() : result);
     return;
   }
   continue_after_commit();

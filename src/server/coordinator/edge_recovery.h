@@ -23,7 +23,7 @@ namespace epochfs::server {
 // shard between the validation of a part and its application.
 class EdgeRecovery {
  public:
-  // Receives the rejection of the first uncommitted epoch, if there is one.
+  // Receives the rejection of the first uncommitted epoch, if that may have been saved.
   using FinishHandler = std::function<void(const Result<void>&)>;
 
   // `on_finished` runs once the watermark is final, and may destroy this object.

@@ -19,6 +19,8 @@ class RecoveredEpochs {
   explicit RecoveredEpochs(Sequence committed_sequence) : end_sequence_(committed_sequence) {}
 
   [[nodiscard]] bool is_empty() const { return epochs_.empty(); }
+  // Requires !is_empty().
+  [[nodiscard]] bool is_first_epoch_unbacked() const { return epochs_.front().is_unbacked(); }
   // The last sequence number of the epochs added so far.
   [[nodiscard]] Sequence get_end_sequence() const { return end_sequence_; }
   // Ignores an epoch that does not start right after get_end_sequence().
