@@ -13,6 +13,7 @@
 
 #include "base/check.h"
 #include "base/descriptor_limit.h"
+#include "fuse/handlers/pending_unlocks.h"
 #include "fuse/handlers/sync_relay.h"
 #include "fuse/transport/kernel_notifier.h"
 #include "monitor/metrics_server.h"
@@ -395,7 +396,11 @@ client::ClientCallbacks MountDaemon::make_client_callbacks() {
       .on_access_discarded = std::bind_front(&fuse::FuseAdapter::revoke_subtrees, adapter_.get()),
       .has_open_files = [this] { return adapter_->has_open_files(); },
       .run_after_pending_unlocks =
-          std::bind_front(&fuse::KernelNotifier::run_after_queued_requests, notifier_.get()),
+          [this](InodeId inode_id, const Task& task) {
+            fuse::end_program_read_ahead(*adapter_, inode_id, [=, this] {
+              notifier_->run_after_queued_requests(inode_id, task);
+            });
+          },
       .is_process_waiting =
           [this](uint64_t owner_id) {
             return adapter_->get_process_checks().get_lock_waiters().is_process_waiting(owner_id);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "fuse/process/lost_locks.h"
+#include "fuse/process/thread_status.h"
 #include "model/executable.h"
 
 namespace epochfs::fuse {
@@ -21,6 +22,19 @@ void ProcessChecks::remove_handle(uint64_t file_handle) {
   if (const auto handle = handles_.remove_handle(file_handle);
       handle && handle->use != FileUse::kRead) {
     execution_locks_.unlock_if_unused(handle->inode_id, handle->use);
+  }
+}
+
+void ProcessChecks::record_flush(uint64_t file_handle, pid_t thread_id) {
+  const auto get_process_id = [](pid_t id) {
+    return read_thread_status(id).value_or(ThreadStatus()).process_id;
+  };
+  if (const FileHandle* handle = handles_.find_handle(file_handle);
+      handle != nullptr &&
+      (handle->opener_thread_id == thread_id ||
+       (!client_.get_lost_lock_handles().empty() &&
+        get_process_id(handle->opener_thread_id) == get_process_id(thread_id)))) {
+    handles_.record_close_by_opener(file_handle);
   }
 }
 
@@ -91,6 +105,15 @@ bool ProcessChecks::is_mappable_after_lost_lock(const FuseRequest& request,
     thread_ids.push_back(request.thread_id);
   }
   return !thread_ids.empty() && !check_no_lost_lock(client_, handles_, thread_ids);
+}
+
+bool ProcessChecks::has_only_lost_lock_openers(InodeId inode_id) const {
+  return !client_.get_lost_lock_handles().empty() &&
+         !handles_.list_read_write_openers(inode_id).empty() &&
+         std::ranges::all_of(handles_.list_openers(inode_id), [this](pid_t thread_id) {
+           return read_thread_status(thread_id) &&
+                  !check_no_lost_lock(client_, handles_, std::array{thread_id});
+         });
 }
 
 }  // namespace epochfs::fuse

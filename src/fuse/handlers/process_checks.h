@@ -22,6 +22,7 @@ class ProcessChecks {
   // `info` is the reply to the OPEN or CREATE of `thread_id`.
   void add_handle(pid_t thread_id, InodeId inode_id, const fuse_file_info& info);
   void remove_handle(uint64_t file_handle);
+  void record_flush(uint64_t file_handle, pid_t thread_id);
   void handle_new_session() { execution_locks_.restore_locks(); }
 
   // If this is false, check_open has nothing to check.
@@ -44,9 +45,15 @@ class ProcessChecks {
   // Whether a process that has lost a file lock could store to the pages of this READ or WRITE.
   [[nodiscard]] bool is_mappable_after_lost_lock(const FuseRequest& request,
                                                  uint64_t file_handle) const;
+  // Whether only processes that have lost a file lock have the file open, and one could map it.
+  [[nodiscard]] bool has_only_lost_lock_openers(InodeId inode_id) const;
+  void revoke_handles(InodeId inode_id) { handles_.revoke_handles(inode_id); }
 
   [[nodiscard]] std::vector<pid_t> list_read_write_openers(InodeId inode_id) const {
     return handles_.list_read_write_openers(inode_id);
+  }
+  [[nodiscard]] std::vector<uint64_t> list_execution_handles(InodeId inode_id) const {
+    return handles_.list_handles(inode_id, FileUse::kExecute);
   }
   [[nodiscard]] bool has_read_only_handle(InodeId inode_id) const {
     return handles_.has_handle(inode_id, FileUse::kRead);
