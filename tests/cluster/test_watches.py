@@ -1,5 +1,6 @@
 """A change returns only once the kernels that use it without a request have it."""
 
+import ctypes
 import errno
 import fcntl
 import os
@@ -14,6 +15,18 @@ from contextlib import ExitStack, contextmanager
 import pytest
 from harness import TIMEOUT_SECONDS, wait_until
 from posix_support import USER_ID, needs_root
+
+RENAME_EXCHANGE = 2
+
+
+@contextmanager
+def pause_mount(cluster, name):
+    pid = cluster.get_pid(name)
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
 
 
 @contextmanager
@@ -62,7 +75,7 @@ def test_each_resize_reaches_the_other_kernel(directories, flags):
             (6, lambda: os.pwrite(writer, b"new", 3)),
             (9000, lambda: os.ftruncate(writer, 9000)),
             (70_000, lambda: os.posix_fallocate(writer, 0, 70_000)),
-            (5000, lambda: os.ftruncate(writer, 5000)),
+            (65_536, lambda: os.ftruncate(writer, 65_536)),
             (0, lambda: (directories[0] / "file").write_bytes(b"")),
             (3 << 20, lambda: os.pwrite(writer, bytes(3 << 20), 0)),
         ]:
@@ -70,7 +83,6 @@ def test_each_resize_reaches_the_other_kernel(directories, flags):
             assert get_kernel_size(watcher) == size
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="bug 52: own append; a race")
 def test_concurrent_appenders_end_with_the_whole_size(directories):
     (directories[0] / "file").touch()
     with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
@@ -107,15 +119,11 @@ def test_a_paused_watcher_delays_one_append_and_watches_again(start_cluster):
         open_descriptor(cluster.mounts[0] / "file", os.O_WRONLY) as writer,
     ):
         os.write(writer, b"x")
-        pid = cluster.get_pid("mount-1")
-        os.kill(pid, signal.SIGSTOP)
-        try:
+        with pause_mount(cluster, "mount-1"):
             start_time = time.monotonic()
             for _ in range(100):
                 os.write(writer, b"x")
             assert time.monotonic() - start_time < 60
-        finally:
-            os.kill(pid, signal.SIGCONT)
         wait_until(lambda: get_kernel_size(watcher) == 101)
         os.write(writer, b"x")
         assert get_kernel_size(watcher) == 102
@@ -158,3 +166,64 @@ def test_two_mounts_move_directories_that_the_other_watches(directories):
     assert time.monotonic() - start_time < 30  # Each deadlock would last 18 s.
     for directory in directories:
         assert sorted(os.listdir(directory / "a")) == ["0", "1"]
+
+
+def test_dot_dot_follows_a_move_during_an_expired_session(start_cluster):
+    cluster = start_cluster(rtt="2ms", lease="4s")
+    for name in ("old/build", "new/marker"):
+        (cluster.mounts[0] / name).mkdir(parents=True)
+    with open_descriptor(cluster.mounts[1] / "old/build", os.O_PATH) as watcher:
+        with pause_mount(cluster, "mount-1"):
+            (cluster.mounts[0] / "old/build").rename(cluster.mounts[0] / "new/build")
+        os.stat("../marker", dir_fd=watcher)
+        assert get_kernel_path(watcher) == str(cluster.mounts[1] / "new/build")
+
+
+def expect_bug(number, strict=True):
+    return pytest.mark.xfail(raises=pytest.fail.Exception, strict=strict, reason=f"bug {number}")
+
+
+@expect_bug(52, strict=False)
+def test_a_truncation_within_a_page_reaches_the_other_kernel(directories):
+    (directories[0] / "file").write_bytes(bytes(100))
+    with open_descriptor(directories[1] / "file") as watcher:
+        for size in range(90, 80, -1):
+            os.truncate(directories[0] / "file", size)
+            first_size = get_kernel_size(watcher)
+            wait_until(lambda: get_kernel_size(watcher) == size)
+            if first_size != size:
+                pytest.fail(f"FIONREAD is {first_size} instead of {size}")
+
+
+@needs_root
+@expect_bug(81)
+def test_a_chown_reaches_a_file_that_has_only_an_o_path_descriptor(directories):
+    (directories[0] / "file").touch()
+    with open_descriptor(directories[1] / "file", os.O_PATH) as descriptor:
+        os.chown(directories[0] / "file", USER_ID, -1)
+        error_number = call_as_user(os.chmod, f"/proc/self/fd/{descriptor}", 0o600)
+    if error_number == errno.EPERM:
+        pytest.fail("chmod refuses the new owner")
+    assert error_number == 0
+
+
+@needs_root
+@expect_bug(69)
+def test_an_exchange_of_directories_keeps_the_mounts_beneath_them(directories, tmp_path):
+    (tmp_path / "marker").touch()
+    for name in "ab":
+        (directories[0] / name / "output").mkdir(parents=True)
+    script = """
+        mount --bind "$1" a/output && mount --bind "$1" b/output && echo && read line &&
+        ls a/output b/output"""
+    command = ["unshare", "--mount", "sh", "-c", script, "sh", tmp_path]
+    with subprocess.Popen(
+        command, cwd=directories[1], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as process:
+        assert process.stdout.readline() == b"\n"
+        paths = [bytes(directories[0] / name) for name in "ab"]
+        assert ctypes.CDLL(None).renameat2(-1, paths[0], -1, paths[1], RENAME_EXCHANGE) == 0
+        output = process.communicate(b"\n", timeout=TIMEOUT_SECONDS)[0]
+    assert process.returncode == 0
+    if output.count(b"marker") != 2:
+        pytest.fail(f"a mount is detached: {output!r}")

@@ -35,6 +35,14 @@ class PageCacheRace : public testing::TestWithParam<int> {
   explicit PageCacheRace(bool is_daemon_root = true) : is_daemon_root_(is_daemon_root) {}
 
   void SetUp() override {
+    // The kernel gets no update, as during a cut or beside a writer before 0.3.0.
+    cluster_.get_network().set_message_filter(
+        [](const auto&, const auto&, proto::Message& message) {
+          if (message.shard_request().has_release()) {
+            message.mutable_shard_request()->mutable_release()->clear_watched_inode_ids();
+          }
+          return true;
+        });
     ASSERT_OK(remote_.create_file("/d/file", std::string(2 * kPageBytes, 'a')));
     start_thread(0ms, [&](Thread&) {
       file_ = open_file(mount_.get_machine(), "d/file", O_RDWR).value();

@@ -141,6 +141,7 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
   operation.set_status_lease_optional(is_lease_optional);
   RETURN_IF_ERROR(confirm_moved_entry(request, operation, inode_id));
   ASSIGN_OR_RETURN(client::InodeView view, operation.get_access_attributes(inode_id));
+  RETURN_IF_ERROR(follow_missed_move(request, view));
   // A current snapshot costs a round trip, which a path walk does not need.
   // A GETATTR with a file handle is no stat, and uses only the size.
   if (!view.is_status_leased && !is_own && !has_file_handle &&

@@ -103,6 +103,8 @@ class Coherence final : public client::UpperCache {
     return own_call_count_ != 0 && kernel_.is_own_thread(request.thread_id);
   }
   [[nodiscard]] InodeTable& get_inodes() { return inodes_; }
+  // The kernel then ignores the attributes in the replies to earlier requests.
+  void invalidate_attributes(InodeId inode_id);
 
   // Recalls; see recalls.cpp.
   bool write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) override;
@@ -405,7 +407,6 @@ class Coherence final : public client::UpperCache {
   void invalidate_inodes(std::vector<InodeId> inode_ids, std::vector<pid_t> thread_ids,
                          Kernel::InodeListCallback on_done);
   void record_notification(InodeId inode_id);
-  void invalidate_attributes(InodeId inode_id);
   [[nodiscard]] Duration begin_lease_timeout();
   [[nodiscard]] bool is_lease_ending() const;
   void check_lease();
@@ -480,8 +481,10 @@ class Coherence final : public client::UpperCache {
                    TimePoint deadline, const Task& on_done);
   std::optional<AttributeReply> make_shrink_reply(const Request& request,
                                                   client::Operation& operation, InodeId inode_id);
+  Result<bool> fill_beyond_shrink(Request& fill);
 
   // watched_paths.cpp
+  Result<void> follow_missed_move(Request& request, const client::InodeView& view);
   Result<void> update_path(AccessUpdate& update, client::Operation& operation);
   Result<std::string> find_current_path(AccessUpdate& update, client::Operation& operation);
   Result<std::string> find_current_name(AccessUpdate& update, client::Operation& operation,

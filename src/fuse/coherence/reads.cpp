@@ -77,6 +77,12 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
     return operation.read_data(inode_id, range.begin, range.end - range.begin);
   }
   request.is_loading = request.waits_for_client = false;
+  if (!operation.peek_attributes(inode_id)) {
+    ASSIGN_OR_RETURN(const bool is_beyond_end, fill_beyond_shrink(request));
+    if (is_beyond_end) {
+      return std::string();
+    }
+  }
   RETURN_IF_ERROR(admit_fill(request, *inode));
   Result<std::string> data =
       (inode->mappable_count != 0 ? prepare_fill(request, operation, mode) : Result<void>())

@@ -9,6 +9,28 @@
 
 namespace epochfs::fuse {
 
+// The kernel checks the permissions of a directory before it follows "..". So a path walk can wait
+// for a move that no update has reported, as after the expiry of a session.
+Result<void> Coherence::follow_missed_move(Request& request, const client::InodeView& view) {
+  const InodeId directory_id = view.inode_id;
+  if (view.access->type() != proto::FILE_TYPE_DIRECTORY || view.access->parent_ids().empty() ||
+      directory_id == root_id_ || request.has_followed_move ||
+      !inodes_.has_other_parent(directory_id, view.access->parent_ids(0)) ||
+      inodes_.list_parent_ids(directory_id).front() == view.access->parent_ids(0) ||
+      kernel_.is_own_thread(request.thread_id)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  if (call.kind != SystemCallKind::kPathWalk) {
+    return {};
+  }
+  request.has_followed_move = true;
+  post_task([this, directory_id, resume = make_resume_task(request)] {
+    update_access(directory_id, resume);
+  });
+  return tl::unexpected(Error{kPostponed});
+}
+
 // Succeeds without a move if the directory has no path on this mount, or the credential may not
 // read it.
 Result<void> Coherence::update_path(AccessUpdate& update, client::Operation& operation) {

@@ -43,11 +43,13 @@ void Coherence::apply_committed_size(InodeId inode_id, uint64_t read_sequence, c
   }
   const uint64_t size_bytes = status->size_bytes();
   if (size_bytes < inode->reported.size_bytes || (inode->has_shrunk && !inode->is_size_confirmed)) {
-    if (find_activity(inode_id) == nullptr && !has_resize(inode_id)) {
+    if (size_bytes % options_.page_bytes == 0 && find_activity(inode_id) == nullptr &&
+        !has_resize(inode_id)) {
       start_shrink(inode_id, *status, on_done);
       return;
     }
-    // The kernel would sleep on the page of a held request, or ignore the size.
+    // The kernel's truncation could sleep on a page whose request needs the lease, and then remove
+    // the data of the next extension.
     update_access(inode_id, [] {});
   } else {
     record_size(*inode, size_bytes);
@@ -76,12 +78,13 @@ void Coherence::start_shrink(InodeId inode_id, const proto::Status& status, cons
   poll_shrink(file, runtime_.get_time() + kShrinkTimeout, get_update_deadline(), on_done);
 }
 
-// The refresh can need the lock of a directory, whose holder may be waiting for the writer.
+// The refresh can need a page or the lock of a directory, whose holder may be waiting for the
+// writer.
 void Coherence::poll_shrink(const std::shared_ptr<proto::Object>& file, TimePoint stall_time,
                             TimePoint deadline, const Task& on_done) {
   Activity* activity = find_activity(file->inode_id());
   if (activity != nullptr && activity->shrunk_file == file) {
-    if (activity->refresh_call_count != 0 && activity->held_requests.empty() &&
+    if ((activity->refresh_call_count != 0 || activity->job_id != 0) &&
         runtime_.get_time() < (held_request_count_ != 0 ? stall_time : deadline)) {
       runtime_.start_timer(kSizePollInterval, lifetime_.guard_callback([=, this] {
         poll_shrink(file, stall_time, deadline, on_done);
@@ -116,6 +119,34 @@ std::optional<AttributeReply> Coherence::make_shrink_reply(const Request& reques
   activity->is_refresh_answered = activity->is_refreshing;
   return AttributeReply{
       {inode_id, &access, &activity->shrunk_file->status(), /*is_status_leased=*/false}};
+}
+
+// Returns whether `fill` lies beyond the end of a shrinking file. Its empty reply needs no lease,
+// and lets the kernel's truncation return before the file can grow.
+Result<bool> Coherence::fill_beyond_shrink(Request& fill) {
+  const InodeId inode_id = fill.file_id;
+  const Activity* activity = find_activity(inode_id);
+  if (activity == nullptr || activity->shrunk_file == nullptr ||
+      !activity->shrunk_file->has_access()) {
+    return false;
+  }
+  const uint64_t size_bytes = activity->shrunk_file->status().size_bytes();
+  const KernelInode& inode = *inodes_.find_inode(inode_id);
+  if (fill.range.end <= size_bytes || inode.reported.size_bytes != size_bytes) {
+    return false;
+  }
+  if (activity->is_refreshing) {
+    return poll_request(fill);
+  }
+  if (!inode.is_size_confirmed) {
+    return false;
+  }
+  if (fill.range.begin < size_bytes) {  // The kernel repeats a failed read-ahead page by page.
+    return make_error(std::errc::interrupted, "inode_id={} is shrinking", inode_id);
+  }
+  PROBE("fuse.fill_beyond_shrink");
+  post_task([this, inode_id, range = fill.range] { drop_pages(inode_id, range, nullptr); });
+  return true;
 }
 
 }  // namespace epochfs::fuse

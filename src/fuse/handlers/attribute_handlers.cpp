@@ -10,6 +10,7 @@
 #include "client/attribute_conversion.h"
 #include "fuse/handlers/descriptor_changes.h"
 #include "fuse/handlers/handlers.h"
+#include "fuse/handlers/locator_requests.h"
 #include "fuse/handlers/path_rechecks.h"
 #include "fuse/handlers/watcher_waits.h"
 #include "model/limits.h"
@@ -37,6 +38,13 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info
       handle,
       [&adapter, inode_id, file_handle = get_file_handle(info)](
           FuseRequest& request, client::Operation& operation) -> Result<void> {
+        if (is_unleased_locator_request(request, operation, inode_id)) {
+          adapter.get_coherence().invalidate_attributes(inode_id);
+          struct stat ignored_attributes{};
+          ignored_attributes.st_mode = S_IFDIR;
+          fuse_reply_attr(request.handle, &ignored_attributes, /*attr_timeout=*/0);
+          return {};
+        }
         if (file_handle) {
           RETURN_IF_ERROR(adapter.find_open_file(*file_handle));
         } else {

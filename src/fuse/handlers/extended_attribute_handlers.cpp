@@ -9,6 +9,7 @@
 
 #include "fuse/handlers/descriptor_changes.h"
 #include "fuse/handlers/handlers.h"
+#include "fuse/handlers/locator_requests.h"
 #include "fuse/handlers/path_rechecks.h"
 #include "fuse/handlers/write_announcer.h"
 #include "model/attribute_namespace.h"
@@ -48,6 +49,9 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* raw_nam
       [=, name = std::string(raw_name), announcer = WriteAnnouncer()](
           FuseRequest& request, client::Operation& operation) mutable -> Result<void> {
         Coherence& coherence = get_adapter(request.handle).get_coherence();
+        if (is_unleased_locator_request(request, operation, inode_id)) {
+          return tl::unexpected(Error{std::errc::permission_denied});  // Root overrides the ACL.
+        }
         if (name == kCapabilityName && capacity_bytes == 0) {
           // After an error, a killed write would still change the pages.
           const auto refuse_write = [handle] { fuse_reply_xattr(handle, 1); };

@@ -13,6 +13,7 @@
 #include "client/attribute_conversion.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/handlers/listing_offsets.h"
+#include "fuse/handlers/locator_requests.h"
 #include "fuse/handlers/path_rechecks.h"
 
 namespace epochfs::fuse {
@@ -159,7 +160,9 @@ void handle_opendir(fuse_req_t handle, fuse_ino_t directory_id, fuse_file_info* 
   adapter.run_request(
       handle,
       [&adapter, directory_id](FuseRequest& request, client::Operation& operation) -> Result<void> {
-        RETURN_IF_ERROR(recheck_open(request, operation, directory_id, R_OK));
+        if (!is_unleased_locator_request(request, operation, directory_id)) {
+          RETURN_IF_ERROR(recheck_open(request, operation, directory_id, R_OK));
+        }
         const fuse_file_info info{.fh = adapter.get_listing_offsets().open_handle()};
         adapter.get_coherence().get_inodes().open_directory(directory_id);
         fuse_reply_open(request.handle, &info);

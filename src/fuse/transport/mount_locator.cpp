@@ -92,6 +92,24 @@ FileDescriptor MountLocator::open_root() const {
   return open_inode(root_id_, FUSE_ROOT_ID, /*thread_id=*/0);
 }
 
+bool MountLocator::is_opening_mount(pid_t thread_id) const {
+  OpeningThreads& threads = *opening_threads_;
+  const MutexLock lock(threads.mutex);
+  return threads.thread_ids.contains(thread_id);
+}
+
+FileDescriptor MountLocator::open_mount(const FileDescriptor& directory) const {
+  OpeningThreads& threads = *opening_threads_;
+  {
+    const MutexLock lock(threads.mutex);
+    threads.thread_ids.insert(gettid());
+  }
+  FileDescriptor result(openat(directory.get(), ".", O_RDONLY | O_CLOEXEC));
+  const MutexLock lock(threads.mutex);
+  threads.thread_ids.erase(gettid());
+  return result;
+}
+
 FileDescriptor MountLocator::open_inode(InodeId inode_id, uint64_t node_id, pid_t thread_id) const {
   FileDescriptor result;
   bool has_found_mount = false;
@@ -106,7 +124,7 @@ FileDescriptor MountLocator::open_inode(InodeId inode_id, uint64_t node_id, pid_
     if (status.stx_ino == inode_id) {
       result = std::move(file);
     } else if (may_use_handle && S_ISDIR(status.stx_mode)) {
-      const FileDescriptor directory(openat(file.get(), ".", O_RDONLY | O_CLOEXEC));
+      const FileDescriptor directory = open_mount(file);
       may_use_handle = !directory.is_valid();
       result = open_by_handle(directory, node_id);
     }

@@ -4,9 +4,12 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <memory>
+#include <set>
 #include <string>
 
 #include "base/file_descriptor.h"
+#include "base/mutex.h"
 #include "model/identifiers.h"
 
 namespace epochfs::fuse {
@@ -26,8 +29,18 @@ class MountLocator {
   // of it, or a descriptor or the working directory of that thread or of this process.
   [[nodiscard]] FileDescriptor open_inode(InodeId inode_id, uint64_t node_id,
                                           pid_t thread_id) const;
+  // Whether the thread is opening a directory as the base of a file handle. Does not block.
+  [[nodiscard]] bool is_opening_mount(pid_t thread_id) const;
 
  private:
+  struct OpeningThreads {
+    Mutex mutex;
+    std::set<pid_t> thread_ids ABSL_GUARDED_BY(mutex);
+  };
+
+  [[nodiscard]] FileDescriptor open_mount(const FileDescriptor& directory) const;
+
+  std::unique_ptr<OpeningThreads> opening_threads_ = std::make_unique<OpeningThreads>();
   std::string mount_path_;
   InodeId root_id_ = 0;
   dev_t device_number_ = 0;
