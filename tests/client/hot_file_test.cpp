@@ -169,5 +169,16 @@ TEST_P(HotFileOfficeCut, AChangeIsAppliedOnceAlthoughItsSessionEnds) {
 
 INSTANTIATE_TEST_SUITE_P(CutTime, HotFileOfficeCut, testing::Range(0, 60, 8));
 
+TEST_F(HotFile, ALinkRacingWithTheLastUnlinkKeepsTheFileOrFails) {
+  const InodeId directory_id = owner_.get_attributes("/cache")->inode_id;
+  const auto removal = clients_[0]->start_attempt(
+      [&](Operation& operation) { return operation.unlink_file(directory_id, "entry"); });
+  const Result<void> link = clients_[1]->link_file(kPath, "/link");
+  cluster_.run_for(10s);
+  ASSERT_OK(removal->value());
+  EXPECT_EQ(owner_.read_file("/link") == content_, link.has_value());
+  EXPECT_THAT(owner_.check_file_system()->defects, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace epochfs::client

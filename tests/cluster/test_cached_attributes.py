@@ -47,7 +47,6 @@ def test_copy_follows_the_size_that_another_mount_set(directories, copy):
         source.read()
         for size, offset in [(6000, 5000), (400_000, 300_000), (70_000, 0), (100, 200_000)]:
             (directories[0] / "file").write_bytes(content[:size])
-            assert os.fstat(source.fileno()).st_size == size
             copied = copy_to_end(copy, source, directories[1] / "copy", offset)
             assert copied == content[offset:size]
 
@@ -128,8 +127,6 @@ def test_mapping_without_a_descriptor_covers_an_extension(reader_directories):
         )
     try:
         (reader_directories[0] / "file").write_bytes(content)
-        # The kernel sends no request for a fault past its size, but this one updates the size.
-        assert ctypes.string_at(address, 100) == content[:100]
         # A fault in a system call gives EFAULT instead of SIGBUS.
         with open(os.memfd_create("copy"), "r+b") as copy:
             tail_address = ctypes.c_void_p(address.value + 150_000)

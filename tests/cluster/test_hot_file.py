@@ -1,6 +1,8 @@
 """Several mounts set the times of one file at once."""
 
+import math
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -47,4 +49,41 @@ def test_appends_between_concurrent_time_changes_reach_every_reader(hot_cluster)
     indexes = range(len(hot_cluster.mounts))
     with ThreadPoolExecutor() as pool:
         list(pool.map(touch_and_append, indexes, timeout=TIMEOUT_SECONDS))
+    hot_cluster.check_file_system(0)
+
+
+def test_concurrent_links_and_unlinks_keep_the_link_count(hot_cluster):
+    def cycle_links(mount):
+        paths = [mount / f"link-{mount.name}-{index}" for index in range(3)]
+        for _ in range(4):
+            for path in paths:
+                os.link(mount / "hot", path)
+            for path in paths:
+                path.unlink()
+        os.link(mount / "hot", paths[0])
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(cycle_links, hot_cluster.mounts, timeout=TIMEOUT_SECONDS))
+    for mount in hot_cluster.mounts:
+        assert (mount / "hot").stat().st_nlink == 1 + len(hot_cluster.mounts)
+    hot_cluster.check_file_system(0)
+
+
+def test_a_read_never_returns_a_file_that_a_returned_rename_has_replaced(hot_cluster):
+    end_times = {}
+
+    def replace_and_read(mount):
+        for number in range(40):
+            content = f"{mount.name}:{number}"
+            (mount / content).write_text(content)
+            start_time = time.monotonic()
+            (mount / content).rename(mount / "hot")
+            end_times[content] = time.monotonic()
+            assert end_times.get((mount / "hot").read_text(), math.inf) > start_time
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(replace_and_read, hot_cluster.mounts, timeout=TIMEOUT_SECONDS))
+    (content,) = {(mount / "hot").read_text() for mount in hot_cluster.mounts}
+    assert content.endswith(":39")
+    assert os.listdir(hot_cluster.mounts[0]) == ["hot"]
     hot_cluster.check_file_system(0)

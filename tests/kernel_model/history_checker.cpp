@@ -340,8 +340,7 @@ class HistoryChecker {
       for (auto entry = writes_.lower_bound({kind, reader.inode_id});
            entry != writes_.lower_bound({kind, reader.inode_id + 1}); ++entry) {
         const Call* change = find_latest_write(reader, entry->first).call;
-        // The mutation of a killed caller can reach a hot directory after the end of its call.
-        if (change == nullptr || change->has_failed || change->kind == Call::Kind::kStore ||
+        if (change == nullptr || change->kind == Call::Kind::kStore ||
             change->kind == Call::Kind::kOpenOrCreate) {
           continue;
         }

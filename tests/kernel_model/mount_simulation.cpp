@@ -68,7 +68,9 @@ class MountSimulation {
         workload_(draw_workload_options(random_)),
         fault_level_(draw_one_of(random_, {FaultLevel::kNone, FaultLevel::kNone, FaultLevel::kShort,
                                            FaultLevel::kLong, FaultLevel::kLong})) {
-    if (seed >= kFirstResizeSeed) {
+    if (seed >= kFirstHotLinkSeed) {
+      concentrate_on_links(workload_, random_);
+    } else if (seed >= kFirstResizeSeed) {
       concentrate_on_resizes(workload_, random_);
     } else if (seed >= kFirstHotFileSeed) {
       add_time_changes(workload_);

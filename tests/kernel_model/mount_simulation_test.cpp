@@ -85,6 +85,14 @@ TEST_P(MountSimulation, GivesOnlyRightAnswersForAHotFile) {
   }
 }
 
+TEST_P(MountSimulation, GivesOnlyRightAnswersForContendedLinks) {
+  const uint64_t first_seed = kFirstHotLinkSeed + GetParam();
+  for (uint64_t seed = first_seed; seed < first_seed + (kSeedsPerGroup / 5); ++seed) {
+    const Result<uint64_t> result = run_mount_simulation(seed);
+    EXPECT_TRUE(result) << "seed=" << seed << ": " << result.error().message;
+  }
+}
+
 TEST_P(MountSimulation, GivesOnlyRightAnswersDuringResizes) {
   check_seed_group(kFirstResizeSeed + GetParam());
 #ifndef EPOCHFS_HAS_SANITIZERS

@@ -259,7 +259,8 @@ std::optional<InodeId> RecordingProcess::create_directory(const std::string& pat
 }
 
 // A file whose last link is removed during the call also gives ENOENT.
-void RecordingProcess::create_link(const std::string& source_path, const std::string& target_path) {
+void RecordingProcess::create_link(const std::string& source_path, const std::string& target_path,
+                                   bool is_source_fixed) {
   Call call = start_call(SYS_linkat, fmt::format("link {} {}", source_path, target_path));
   const Result<InodeId> result = link_file(machine_, source_path, target_path);
   call.writes.push_back({find_entry(target_path), result.value_or(kAnyValue)});
@@ -268,12 +269,21 @@ void RecordingProcess::create_link(const std::string& source_path, const std::st
   } else if (get_error(result) == EEXIST) {
     call.reads.push_back({find_entry(target_path), kAnyValue});
   }
-  finish_call(std::move(call), result, {EEXIST, ENOENT});
+  finish_call(
+      std::move(call), result,
+      {EEXIST,
+       is_source_fixed && !state_.hidden_removal_machines.contains(&machine_) ? EEXIST : ENOENT});
 }
 
 void RecordingProcess::remove_path(const std::string& path, bool is_directory) {
   Call call = start_call(SYS_unlinkat, fmt::format("remove {}", path));
+  if (machine_.scheduler.get_current_thread().is_hidden) {
+    state_.hidden_removal_machines.insert(&machine_);
+  }
   const Result<void> result = remove_entry(machine_, path, is_directory);
+  if (get_error(result) == ENOSPC) {
+    state_.history.violations.push_back("unexpected error: ENOSPC in " + call.description);
+  }
   call.writes.push_back({find_entry(path), 0});
   if (result || get_error(result) == ENOENT) {
     call.reads.push_back({find_entry(path), result ? kAnyValue : 0});
@@ -417,6 +427,7 @@ bool RecordingProcess::write_cells(Descriptor& descriptor, const CellRange& rang
     call.writes.push_back({{Kind::kExistence, call.inode_id, index}, 1});
   }
   const uint64_t refusal_count = get_probe_counter("fuse.ambiguous_write_refused");
+  const uint64_t no_space_count = get_probe_counter("client.no_space");
   Result<void> result = write_file(descriptor.file, range.first_index * kCellBytes, data);
   if (get_error(result) == ESTALE && !is_append &&
       machine_.scheduler.get_current_thread().is_hidden &&
@@ -424,7 +435,8 @@ bool RecordingProcess::write_cells(Descriptor& descriptor, const CellRange& rang
     PROBE("check.excluded_write");
     result.error().message = kAmbiguousWriteMessage;
   }
-  call.may_be_split = state_.may_lack_space || mount_.has_failed_since(call.start);
+  call.may_be_split =
+      get_probe_counter("client.no_space") != no_space_count || mount_.has_failed_since(call.start);
   record_zeroed_ranges(call, descriptor.file.get_inode());
   descriptor.has_unsaved_writes |= result.has_value();
   return finish_call(std::move(call), result, {}, &descriptor);

@@ -4,6 +4,7 @@
 #include <initializer_list>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -20,6 +21,7 @@ struct SharedState {
   uint64_t last_value = 0;
   uint64_t append_count = 0;
   bool may_lack_space = false;
+  std::set<const Machine*> hidden_removal_machines;  // A hidden thread has called unlink there.
   // The handles that hidden threads have locked, by the instant of their open. The daemon cannot
   // tell those threads apart, so all of them on that mount fail once such a lock is lost.
   std::map<Instant, std::weak_ptr<Handle>> hidden_lock_handles;
@@ -60,7 +62,8 @@ class RecordingProcess {
   // As another user than the owner: access(2) or open(2) of a file, or a search of a directory.
   void probe_permission(const std::string& path, bool uses_open);
   std::optional<InodeId> create_directory(const std::string& path);
-  void create_link(const std::string& source_path, const std::string& target_path);
+  void create_link(const std::string& source_path, const std::string& target_path,
+                   bool is_source_fixed = false);
   void remove_path(const std::string& path, bool is_directory);
   void rename_path(const std::string& source_path, const std::string& target_path, unsigned flags);
 

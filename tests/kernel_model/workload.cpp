@@ -65,6 +65,22 @@ class Program {
     }
   }
 
+  // No other program uses the new name.
+  void cycle_link() {
+    process_.create_link(kFiles[0], get_own_path(), /*is_source_fixed=*/true);
+    process_.stat_entry(get_own_path());
+    process_.remove_path(get_own_path(), /*is_directory=*/false);
+  }
+
+  void replace_file() {
+    const std::string path = get_own_path() + ".tmp";
+    if (auto descriptor = process_.open_descriptor(path, O_WRONLY | O_CREAT)) {
+      process_.write_cells(*descriptor, draw_range());
+      process_.close_descriptor(std::move(*descriptor));
+      process_.rename_path(path, draw_path(kNames[0]), 0);
+    }
+  }
+
   void move_directory() {
     const std::string source_path = draw_path("moving");
     if (const std::string target_path = draw_path("moving"); target_path != source_path) {
@@ -164,6 +180,10 @@ class Program {
   }
 
  private:
+  std::string get_own_path() {
+    own_path_ = own_path_.empty() ? fmt::format("d0/own-{}", random_.draw_number()) : own_path_;
+    return own_path_;
+  }
   std::string draw_directory() {
     return kDirectories.at(random_.draw_below(options_.directory_count));
   }
@@ -213,6 +233,7 @@ class Program {
   bool is_read_only_;
   SeededRandom& random_;
   std::list<Descriptor> descriptors_;
+  std::string own_path_;
 };
 
 enum class ActionGroup : uint8_t { kNames, kData, kPermissions };
@@ -252,6 +273,8 @@ constexpr auto kActions = std::to_array<Action>({
     {"log", &Program::use_log, ActionGroup::kData},
     {"close", &Program::close_oldest_descriptor, ActionGroup::kData},
     {"touch", &Program::touch_file, ActionGroup::kPermissions, 0},  // See add_time_changes.
+    {"cycle_link", &Program::cycle_link, ActionGroup::kPermissions, 0},
+    {"replace", &Program::replace_file, ActionGroup::kPermissions, 0},
 });
 
 }  // namespace
@@ -296,6 +319,30 @@ void concentrate_on_resizes(WorkloadOptions& options, SeededRandom& random) {
                                   random.draw_between(name == "truncate" ? 1 : 0,
                                                       action->group == ActionGroup::kData ? 3 : 1),
                                   static_cast<size_t>(action - kActions.begin()));
+  }
+}
+
+void concentrate_on_links(WorkloadOptions& options, SeededRandom& random) {
+  options.directory_count = 1;
+  options.file_count = 1;
+  options.uses_replaceable_files = true;
+  options.action_indexes.resize(random.draw_between(0, 3));
+  for (const auto& [name, max_weight] : {std::pair("cycle_link", 20),
+                                         {"replace", 30},
+                                         {"stat_name", 10},
+                                         {"read", 10},
+                                         {"close", 5},
+                                         {"touch", 3},
+                                         {"list", 1},
+                                         {"write", 1},
+                                         {"rename", 1},
+                                         {"link", 1},
+                                         {"unlink", 1}}) {
+    const auto* const action = std::ranges::find(kActions, name, &Action::name);
+    options.action_indexes.insert(
+        options.action_indexes.end(),
+        random.draw_between(name == std::string_view("replace") ? 1 : 0, max_weight),
+        static_cast<size_t>(action - kActions.begin()));
   }
 }
 

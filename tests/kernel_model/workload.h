@@ -25,6 +25,8 @@ struct WorkloadOptions {
 void add_time_changes(WorkloadOptions& options);
 // Replaces the actions by those that change or use the size of one small file.
 void concentrate_on_resizes(WorkloadOptions& options, SeededRandom& random);
+// Replaces the actions by those that change or use a few names of one directory.
+void concentrate_on_links(WorkloadOptions& options, SeededRandom& random);
 // Keeps the actions that the kernel can answer from its caches, if there are any. Such a program
 // continues while the daemon does not answer.
 [[nodiscard]] WorkloadOptions make_reader_options(WorkloadOptions options);
