@@ -8,12 +8,12 @@ By the tester's stack dumps, the permission check of a call that holds the direc
 only that lock can end. The daemon cannot see that the caller holds it.
 
 The replies to such callers now give names no timeout, so a recall has none to expire. If a fence still blocks for 1 s
-while only requests at fences wait, an unknown call passes it if no name is stale, and otherwise restarts once.
+while only requests at fences wait, an unknown call passes it if no name is stale, and otherwise restarts once if its thread has an id.
 
 `tests/reproducers/history/hidden_caller_stalls_in_shared_directory.py` passes: its longest call took 2.2 s.
 
 The cost is a LOOKUP for each name on each path of such a caller. Visible callers pay nothing.
 
-The stall remains if a visible process has cached the names, and several hidden ones wait at the fence, or another request
-of the mount waits for long. All hidden threads have the id 0, so a second restart could reach a program as `ESTALE`.
-No test shows that case.
+The stall remains if a visible process has cached the directory's names, or while another request of the mount waits for
+long. No test shows that case. Restarting a hidden call there was tried and undone: all such threads have the id 0, so a
+second restart reached the program as `ESTALE` in the kernel model.

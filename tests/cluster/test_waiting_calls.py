@@ -4,7 +4,7 @@ import os
 import signal
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -16,6 +16,7 @@ from posix_support import USER_ID, make_mount_command, make_user_command, needs_
 pytestmark = needs_root
 
 LEASE_SECONDS = 4
+OPEN_FILE_CASE = "hidden_stat_of_open_file"
 PROTECTED_LINKS_PATH = Path("/proc/sys/fs/protected_hardlinks")
 HAS_PROTECTED_LINKS = os.geteuid() == 0 and int(PROTECTED_LINKS_PATH.read_text()) != 0
 
@@ -95,6 +96,7 @@ CASES = {
     ),
     "stat_of_known_name": make_known_name_case("request_size('a/b/c/file')"),
     "hidden_stat_of_known_name": make_known_name_case("request_size('a/b/c/file')", is_hidden=True),
+    OPEN_FILE_CASE: make_known_name_case("request_size('a/b/c/file')", is_hidden=True),
     "hidden_truncation": make_known_name_case("os.truncate('a/b/c/file', 0)", is_hidden=True),
     "hidden_listxattr": make_known_name_case("os.listxattr('a/b/c/file')", is_hidden=True),
     "bind_beneath_closed_ancestor": make_bind_case("a/b/c/socket"),
@@ -189,9 +191,15 @@ def outputs(tmp_path_factory):
     with (
         run_cluster(tmp_path_factory.mktemp("cluster"), **options) as cluster,
         start_hidden_daemon(cluster, hidden_mount) as hidden_process_id,
+        ExitStack() as stack,
     ):
         for name, case in CASES.items():
             run_shell_command(cluster.mounts[0] / name, case.setup)
+        # Another process holds it, because each child of this one would close a copy.
+        with open(hidden_mount / OPEN_FILE_CASE / "a/b/c/file") as file:
+            stack.enter_context(
+                subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[file.fileno()])
+            )
         callers = {
             name: start_caller((hidden_mount if case.is_hidden else cluster.mounts[1]) / name, case)
             for name, case in CASES.items()
@@ -219,6 +227,14 @@ def outputs(tmp_path_factory):
         return {name: callers[name].communicate(timeout=TIMEOUT_SECONDS)[0] for name in CASES}
 
 
-@pytest.mark.parametrize("name", CASES)
+@pytest.mark.parametrize("name", [name for name in CASES if name != OPEN_FILE_CASE])
 def test_a_waiting_call_follows_the_change(outputs, name):
     assert outputs[name].strip() == CASES[name].expected
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=False, reason="bug 33: a race")
+def test_a_hidden_stat_of_an_open_file_shows_no_later_size(outputs):
+    output = outputs[OPEN_FILE_CASE].strip()
+    if output == "7":
+        pytest.fail("statx returned the size from after the chmod")
+    assert output == CASES[OPEN_FILE_CASE].expected

@@ -1,5 +1,7 @@
 #include "client/lease/recall_handler.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -41,16 +43,32 @@ bool is_recalled(const proto::Recall& recall, Key key) {
       recall.limits(), [&](const proto::Lease& limit) { return get_range(limit).contains(key); });
 }
 
-bool drops_directory_access(const ObjectCache& cache, const proto::Recall& recall) {
-  bool is_dropped = false;
+// Returns the files with reserved pages that may lie beneath a directory whose access key is
+// dropped.
+std::vector<InodeId> list_reserved_files_beneath(const ObjectCache& cache,
+                                                 const proto::Recall& recall) {
+  absl::flat_hash_set<InodeId> directory_ids;
   for (const proto::Lease& limit : recall.limits()) {
     if (const KeyRange range = get_range(limit); !is_readable(limit.mode())) {
       cache.visit_inodes(range, [&](const Inode& inode) {
-        is_dropped |= inode.is_directory() && range.contains(Key{inode.inode_id, kAccessPosition});
+        if (inode.is_directory() && range.contains(Key{inode.inode_id, kAccessPosition})) {
+          directory_ids.insert(inode.inode_id);
+        }
       });
     }
   }
-  return is_dropped;
+  std::vector<InodeId> file_ids;
+  for (const auto& entry : cache.get_page_reservations()) {
+    const Inode* inode = directory_ids.empty() ? nullptr : cache.find_inode(entry.first);
+    while (inode != nullptr && inode->access.parent_ids_size() <= 1 &&
+           !directory_ids.contains(inode->inode_id)) {
+      inode = cache.find_inode(inode->get_parent_id());
+    }
+    if (inode != nullptr) {
+      file_ids.push_back(entry.first);
+    }
+  }
+  return file_ids;
 }
 
 void remove_from_limits(const KeyRange& removed, proto::Recall& recall) {
@@ -188,11 +206,9 @@ void RecallHandler::apply_update(RecallIterator pending) {
 void RecallHandler::write_back_upper_cache(RecallIterator pending) {
   std::vector<KeyRange> ranges = list_nonexclusive_ranges(pending->recall);
   // The directory may be closed next. A later store must fault, which checks the ancestors.
-  if (const auto& reservations = session_.cache.get_page_reservations();
-      session_.is_restricted && !reservations.empty() &&
-      drops_directory_access(session_.cache, pending->recall)) {
-    for (const auto& entry : reservations) {
-      ranges.push_back(make_object_range(entry.first));
+  if (session_.is_restricted && !session_.cache.get_page_reservations().empty()) {
+    for (const InodeId file_id : list_reserved_files_beneath(session_.cache, pending->recall)) {
+      ranges.push_back(make_object_range(file_id));
     }
   }
   if (ranges.empty() || session_.upper_cache == nullptr ||

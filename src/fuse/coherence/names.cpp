@@ -201,6 +201,10 @@ void Coherence::record_listing(const Request& request, InodeId directory_id) {
 void Coherence::record_entry_change(const Request& request, InodeId directory_id) {
   record_implicit_change(request, directory_id);
   if (request.thread_id == 0) {
+    if (const auto end_time = contention_end_times_.find(directory_id);
+        end_time != contention_end_times_.end()) {
+      end_time->second = runtime_.get_time() + kContentionDuration;
+    }
     const auto change = hidden_entry_changes_.emplace(directory_id, false);
     const Task on_applied = [this, change] {
       if (change->second) {
@@ -304,6 +308,7 @@ Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
 
 // If only requests at fences wait for long, one of them holds the lock. The restart of an unknown
 // call releases it. Each thread is restarted once, because a second ESTALE could reach the program.
+// Hidden threads cannot be told apart, so they wait.
 Result<void> Coherence::wait_at_fence(Request& request, Activity& activity) {
   hold_request(request);
   hold_start_times_.erase(request.arrival_sequence);
@@ -324,7 +329,8 @@ Result<void> Coherence::wait_at_fence(Request& request, Activity& activity) {
     request.has_passed_fence = true;  // No name is stale.
     return {};
   }
-  if (std::ranges::count(activity.restarted_thread_ids, request.thread_id) != 0) {
+  if (request.thread_id == 0 || restarted_calls_.contains(request.thread_id) ||
+      std::ranges::count(activity.restarted_thread_ids, request.thread_id) != 0) {
     return poll_request(request);
   }
   activity.restarted_thread_ids.push_back(request.thread_id);
