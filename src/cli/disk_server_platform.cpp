@@ -88,6 +88,8 @@ Result<server::ServerPlatform::Storage> DiskServerPlatform::open_storage(
       .compaction_bytes = budget.compaction_bytes,
       .get_temporary_bytes = [&disk = *daemon_.disk_monitor,
                               replica_count] { return disk.get_temporary_bytes() / replica_count; },
+      .check_space_shortage = [&disk =
+                                   *daemon_.disk_monitor] { return disk.check_space_shortage(); },
       .on_disk_full = [&disk = *daemon_.disk_monitor] { disk.wait_for_space(); },
       .on_damage = restart_process};
   ASSIGN_OR_RETURN(std::unique_ptr<storage::StorageDirectory> directory,

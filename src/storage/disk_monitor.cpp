@@ -68,9 +68,16 @@ void DiskMonitor::wait_for_space() {
   std::this_thread::sleep_for(kRetryDelay);
 }
 
-void DiskMonitor::measure_directory() {
+bool DiskMonitor::check_space_shortage() {
+  if (usable_bytes_ < 2 * scarcity_bytes_) {
+    update_headroom(/*is_forced=*/true);
+  }
+  return usable_bytes_ < scarcity_bytes_ / 2;
+}
+
+void DiskMonitor::measure_directory(bool is_forced) {
   const auto start_time = std::chrono::steady_clock::now();
-  if (limit_bytes_ && start_time >= next_measurement_time_) {
+  if (limit_bytes_ && (is_forced || start_time >= next_measurement_time_)) {
     const uint64_t used_bytes = measure_allocated_bytes(directory_) + ballast_bytes_;
     remaining_limit_bytes_ = *limit_bytes_ - std::min(*limit_bytes_, used_bytes);
     next_measurement_time_ =
@@ -78,8 +85,9 @@ void DiskMonitor::measure_directory() {
   }
 }
 
-void DiskMonitor::update_headroom() {
-  measure_directory();
+void DiskMonitor::update_headroom(bool is_forced) {
+  const std::lock_guard measurement_lock(measurement_mutex_);
+  measure_directory(is_forced);
   const std::lock_guard lock(mutex_);
   std::error_code error;
   const uint64_t free_bytes = std::filesystem::space(directory_, error).available;

@@ -29,6 +29,9 @@ class DiskMonitor {
   [[nodiscard]] uint64_t get_temporary_bytes() const;
   // Whether garbage is worth collecting at any cost.
   [[nodiscard]] bool is_space_scarce() const { return usable_bytes_ < scarcity_bytes_; }
+  // Whether half of that margin is used up too. It first measures the space again, unless the disk
+  // is far from that.
+  [[nodiscard]] bool check_space_shortage();
 
   // Called by a writer that got ENOSPC, before it repeats the write. Releases the ballast, or
   // blocks briefly if that is gone. After begin_shutdown it ends the process instead of blocking.
@@ -36,8 +39,8 @@ class DiskMonitor {
   void begin_shutdown() { is_shutting_down_ = true; }
 
  private:
-  void measure_directory();
-  void update_headroom();
+  void measure_directory(bool is_forced);
+  void update_headroom(bool is_forced = false);
   void create_ballast();
   void release_ballast();
 
@@ -49,6 +52,7 @@ class DiskMonitor {
   std::atomic<uint64_t> headroom_bytes_ = 0;
   std::atomic<uint64_t> free_bytes_ = 0;
   std::atomic<uint64_t> usable_bytes_ = 0;  // Free, and within the limit.
+  std::mutex measurement_mutex_;            // Precedes `mutex_`, and guards the next two members.
   uint64_t remaining_limit_bytes_ = UINT64_MAX;
   std::chrono::steady_clock::time_point next_measurement_time_;
   std::atomic<bool> is_shutting_down_ = false;

@@ -4,6 +4,8 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
+#include <mutex>
 
 #include "storage/rocksdb_store.h"
 
@@ -29,10 +31,16 @@ class GarbageCollector {
   [[nodiscard]] rocksdb::Status collect_garbage(const CollectionLimits& limits,
                                                 bool has_range_tombstones);
   [[nodiscard]] bool is_garbage_retained() const;
+  // Frees space until `check_space_shortage` returns false or little garbage is left. It does
+  // nothing if the tables are too large for a writer to wait for their compaction. Thread-safe.
+  [[nodiscard]] rocksdb::Status collect_overwritten_values(
+      const std::function<bool()>& check_space_shortage,
+      const std::function<uint64_t()>& get_temporary_bytes);
   // Whether a compaction is scheduled or running that needs more than `size_bytes`. Thread-safe.
   [[nodiscard]] bool has_compaction_backlog(uint64_t size_bytes) const;
 
  private:
+  [[nodiscard]] bool can_collect_garbage(uint64_t temporary_bytes) const;
   [[nodiscard]] rocksdb::Status apply_tombstones(const CollectionLimits& limits);
   [[nodiscard]] rocksdb::Status rewrite_oldest_blob_files(const CollectionLimits& limits);
   // Also rewrites this fraction of the blob files, oldest first.
@@ -46,7 +54,8 @@ class GarbageCollector {
   [[nodiscard]] uint64_t get_property(const std::string& name) const;
 
   rocksdb::DB& database_;
-  const uint64_t compaction_bytes_;          // See RocksDbStoreOptions.
+  std::mutex collection_mutex_;      // Two collections would need twice the temporary space.
+  const uint64_t compaction_bytes_;  // See RocksDbStoreOptions.
   std::atomic<uint64_t> written_bytes_ = 0;  // Since the previous collection.
   // Since tombstones were last applied. An earlier process may have left some.
   std::atomic<uint64_t> deletion_count_ = 1;

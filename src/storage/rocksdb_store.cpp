@@ -243,10 +243,12 @@ class RocksDbSnapshot final : public KeyValueReader {
 
 class RocksDbStore final : public DiskStore {
  public:
-  RocksDbStore(std::shared_ptr<Database> database, std::function<uint64_t()> get_temporary_bytes)
+  RocksDbStore(std::shared_ptr<Database> database, std::function<uint64_t()> get_temporary_bytes,
+               std::function<bool()> check_space_shortage)
       : database_(std::move(database)),
         garbage_collector_(database_->get_handle()),
-        get_temporary_bytes_(std::move(get_temporary_bytes)) {}
+        get_temporary_bytes_(std::move(get_temporary_bytes)),
+        check_space_shortage_(std::move(check_space_shortage)) {}
 
   [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override {
     return database_->get_value({}, key);
@@ -263,6 +265,7 @@ class RocksDbStore final : public DiskStore {
                                                   : writes.Delete(write.key()));
     }
     wait_for_compactions(writes.GetDataSize());
+    collect_garbage_in_shortage(writes.GetDataSize());
     database_->write_without_log(writes);
     garbage_collector_.record_writes(
         writes.GetDataSize(),
@@ -302,6 +305,18 @@ class RocksDbStore final : public DiskStore {
     }
   }
 
+  // An overwrite needs no grant, so only this bounds the garbage that it leaves.
+  void collect_garbage_in_shortage(uint64_t write_bytes) {
+    uncollected_bytes_ += write_bytes;
+    if (!check_space_shortage_ ||
+        uncollected_bytes_ < std::max(get_temporary_bytes_() / 4, kBacklogCheckIntervalBytes)) {
+      return;
+    }
+    uncollected_bytes_ = 0;
+    database_->abort_on_error(
+        garbage_collector_.collect_overwritten_values(check_space_shortage_, get_temporary_bytes_));
+  }
+
   void update_blob_garbage_collection() {
     rocksdb::DB& handle = database_->get_handle();
     uint64_t total_bytes = 0;
@@ -319,6 +334,8 @@ class RocksDbStore final : public DiskStore {
   std::shared_ptr<Database> database_;
   GarbageCollector garbage_collector_;
   const std::function<uint64_t()> get_temporary_bytes_;
+  const std::function<bool()> check_space_shortage_;
+  std::atomic<uint64_t> uncollected_bytes_ = 0;
   std::atomic<uint64_t> unchecked_bytes_ = 0;
   std::atomic<bool> is_collecting_blobs_ = false;
 };
@@ -357,7 +374,7 @@ Result<std::unique_ptr<DiskStore>> open_rocksdb_store(const std::filesystem::pat
   return std::make_unique<RocksDbStore>(
       std::make_shared<Database>(std::move(environment), std::move(database),
                                  std::move(options.on_damage)),
-      std::move(options.get_temporary_bytes));
+      std::move(options.get_temporary_bytes), std::move(options.check_space_shortage));
 }
 
 }  // namespace epochfs::storage

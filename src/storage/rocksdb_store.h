@@ -25,6 +25,9 @@ struct RocksDbStoreOptions {
   // The disk space that a compaction of this store may take now. Writes stall while an overdue one
   // needs more than half of that. Null sets no limit.
   std::function<uint64_t()> get_temporary_bytes;
+  // While it returns true, writers collect their own garbage. Null, or requires the previous
+  // member.
+  std::function<bool()> check_space_shortage;
 };
 
 struct CollectionLimits {

@@ -139,7 +139,8 @@ class LockedDirectory final : public StorageDirectory {
                                            .on_disk_full = options_.on_disk_full,
                                            .blob_file_bytes = 4 * options_.segment_bytes,
                                            .compaction_bytes = options_.compaction_bytes,
-                                           .get_temporary_bytes = options_.get_temporary_bytes}));
+                                           .get_temporary_bytes = options_.get_temporary_bytes,
+                                           .check_space_shortage = options_.check_space_shortage}));
     }
     return {};
   }

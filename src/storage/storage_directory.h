@@ -31,6 +31,7 @@ struct StorageDirectoryOptions {
   // See RocksDbStoreOptions for these two.
   uint64_t compaction_bytes = 48 * kMiB;
   std::function<uint64_t()> get_temporary_bytes;
+  std::function<bool()> check_space_shortage;
   // Runs on any thread whose write fails for lack of space. The write is repeated when it returns.
   // If it is null, such a failure terminates the process.
   std::function<void()> on_disk_full;
