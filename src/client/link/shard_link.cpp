@@ -327,11 +327,18 @@ void ShardLink::follow_hint(const proto::NotLeader& hint, std::string error) {
   const ServerId sender_id = search_.get_candidate_id();
   const std::optional<ServerId> leader_id = get_hinted_leader_id(hint);
   if (leader_id.value_or(sender_id) == sender_id) {
-    repeated_hint_.reset();
-  } else if (!repeated_hint_ || repeated_hint_->leader_id != leader_id) {
+    // Another follower may know no leader merely because its own link is broken.
+    if (repeated_hint_ && repeated_hint_->sender_id == sender_id) {
+      repeated_hint_.reset();
+    }
+    handle_failure(std::move(error), leader_id);
+    return;
+  }
+  if (!repeated_hint_ || repeated_hint_->leader_id != leader_id) {
     repeated_hint_ = {.leader_id = hint.leader_server_id(), .first_time = runtime_.get_time()};
   }
-  const bool needs_relay = repeated_hint_ && ++repeated_hint_->count >= kMinRelayHintCount &&
+  repeated_hint_->sender_id = sender_id;
+  const bool needs_relay = ++repeated_hint_->count >= kMinRelayHintCount &&
                            runtime_.get_time() - repeated_hint_->first_time >= kRelayDelay;
   handle_failure(std::move(error), needs_relay ? sender_id : leader_id);
   if (needs_relay) {

@@ -134,6 +134,7 @@ class ShardLink {
   // The leader that followers keep naming, until it answers itself.
   struct RepeatedHint {
     ServerId leader_id = 0;
+    ServerId sender_id = 0;  // Of the latest hint.
     TimePoint first_time;
     int count = 0;
   };
