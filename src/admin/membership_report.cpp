@@ -81,8 +81,14 @@ Json describe_shard(const proto::MembershipStatus& status, ShardId shard_id) {
 // An edge that has left its site is retiring while sessions may still depend on it.
 Json describe_edges(const proto::MembershipStatus& status) {
   std::map<std::string, uint64_t> session_counts;
-  for (const std::string& address : status.cluster_map().retiring_edge_addresses()) {
-    session_counts[address] = 0;
+  // After a rollback, a leader of 0.2.0 keeps the list of the map without ever clearing it.
+  if (std::ranges::any_of(status.shards(), [&](const proto::ShardReport& report) {
+        return !report.has_leader_server_id() ||
+               report.map_version() != status.cluster_map().version();
+      })) {
+    for (const std::string& address : status.cluster_map().retiring_edge_addresses()) {
+      session_counts[address] = 0;
+    }
   }
   for (const proto::ShardReport& report : status.shards()) {
     for (const proto::EdgeUsage& usage : report.edges()) {
