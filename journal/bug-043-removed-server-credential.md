@@ -23,8 +23,9 @@ one presents that credential or does not answer.
 
 ## What remains
 
-A new mount learns the list from a server. It would trust a revoked one that answers at an address on its
-command line. Edges of older releases accept a revoked server.
+A mount keeps the list in its state directory (`test_a_remount_refuses_a_revoked_server`). One that has had no session
+since the revocation, and an administrative command, would trust a revoked server at a listed address: they must work
+with one running server, which may be that one. Edges of older releases accept a revoked server.
 
 ## Tests
 

@@ -21,6 +21,10 @@ such a recovery automatically was designed and dropped: the servers see two empt
 exactly as when that third holds the only copy of saved epochs. A mount that reports a later history position
 would prove the restore, but none does after a reboot.
 
+A second design kept the latest map outside the data directory, as evidence that the edge had retired. It would lose
+data: a test copy on the same machine, from which the operator removes the edges, writes the same evidence, and the
+original would then end a recovery during an office cut. Only the operator can tell the two apart.
+
 ## Tests
 
 `tests/reproducers/faults/restore_after_edge_replacement_hangs.py` is an expected failure.

@@ -20,6 +20,9 @@ documented right to roll back until the last server is upgraded. The mount names
 remedy: start it with the new release, drain it, or replace it. Mounts of earlier releases keep
 working and can start.
 
+Letting the mount use format version 2 was considered too. It relies on the servers to recover the edges of a session
+that it closes with uncommitted saves, and a returning 0.2.0 leader would discard them.
+
 ## Tests
 
 `tests/reproducers/operator/down_server_blocks_upgraded_mounts.py` expects an immediate mount, and

@@ -14,8 +14,8 @@ It stored the first map that it received, which could be that of the excluded se
 
 ## Fix
 
-A server whose map has diverged from that in the probe of the root shard's leader sends its peers no
-Raft message and no map.
+A server whose map has diverged from that in the probe of the root shard's leader passes its history to no
+peer that could still join either. See [bug 347](bug-347-abandoned-servers-stop-restored-cluster.md).
 
 ## Tests
 
@@ -23,7 +23,7 @@ Raft message and no map.
 
 ## Cost
 
-Such a server takes part in no shard, even among peers with its own history.
+None.
 
 ## Limit
 

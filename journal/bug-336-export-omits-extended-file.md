@@ -1,9 +1,27 @@
 # Bug 336: `admin export` omits a file that was only extended
 
-Status: open.
+Status: fixed.
 
-An independent tester (a model) found it while testing the fix of bug 75. The file is missing from `files/`.
+## Found by
 
-The cause, read from the code: `has_new_content` ignores a larger size.
+An independent tester (a model).
 
-No fix has been attempted yet. `tests/reproducers/operator/export_omits_extended_file.py` is an expected failure.
+## Symptom
+
+The file was missing from `files/`.
+
+## Cause
+
+`has_new_content` ignored a larger size.
+
+## Fix
+
+It also counts a data version that lies within the exported epochs.
+
+## Tests
+
+`tests/reproducers/operator/export_omits_extended_file.py` was an expected failure, and passes.
+
+## Cost
+
+None.

@@ -1,11 +1,34 @@
 # Bug 340: a repeated `import` locks a group out of a directory
 
-Status: open.
+Status: fixed.
 
-An independent tester (a model) found it while testing the fix of bug 288. After one added ACL entry and one deleted
-source file, a group that always had access has none. 0.2.0 keeps it.
+## Found by
 
-The cause, read from the code: `make_interim_access` also removes existing readers. The fix of bug 37 stays, because
-that leak is worse.
+An independent tester (a model).
 
-No fix has been attempted yet. `tests/reproducers/operator/repeated_import_locks_out_group.py` is an expected failure.
+## Symptom
+
+After one added ACL entry and one deleted source file, a group that always had access had none.
+
+## Cause
+
+A regression of the fix of bug 37: `make_interim_access` also removed existing readers.
+
+## Fix
+
+The interim ACL is the intersection of the old and the new permissions, also across a change of the owner or group.
+
+## Limit
+
+The import knows no group memberships. A user whom only one side names, with less than some group has, gets no more
+than everybody has on the other side.
+
+## Tests
+
+`tests/reproducers/operator/repeated_import_locks_out_group.py` passes.
+`test_restricted_directory_withholds_only_new_permissions` asks the kernel for the permissions of twelve identities.
+Six of its seven cases failed before the fix. It replaces a test that expected the mode 0700.
+
+## Cost
+
+None.

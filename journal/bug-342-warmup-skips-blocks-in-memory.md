@@ -1,10 +1,29 @@
 # Bug 342: `warmup` leaves blocks that are in memory out of the disk cache
 
-Status: open.
+Status: fixed.
 
-An independent tester (a model) found it while testing the fix of bug 87. It succeeds, and a remount downloads the tree
-again. 0.2.0 has the bug too.
+## Found by
 
-The cause, read from the code: blocks that are still in memory are not written to the disk cache again.
+An independent tester (a model).
 
-No fix has been attempted yet. `tests/reproducers/operator/warmup_skips_blocks_in_memory.py` is an expected failure.
+## Symptom
+
+It succeeded, and a remount downloaded the tree again. 0.2.0 has the bug too.
+
+## Cause
+
+A block in memory counted as cached, although the disk cache had evicted it. The end of a session also wrote such
+blocks again, which could displace a warmed tree.
+
+## Fix
+
+`warmup` writes those blocks, and waits for the disk. The end of a session writes only blocks that have not been on
+the disk.
+
+## Tests
+
+`tests/reproducers/operator/warmup_skips_blocks_in_memory.py` was an expected failure, and passes.
+
+## Cost
+
+None.
