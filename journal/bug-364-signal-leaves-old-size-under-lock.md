@@ -14,7 +14,8 @@ Any signal ended the wait for the current size, and the lock was reported as gra
 
 ## Fix
 
-Only a fatal signal ends that wait.
+A first attempt let only a fatal signal end that wait. It caused [bug
+379](bug-379-lock-timeout-ignored-after-grant.md), whose fix covers both.
 
 ## Tests
 
@@ -23,4 +24,4 @@ it.
 
 ## Cost
 
-As for other calls, a handler runs only after that wait.
+None.

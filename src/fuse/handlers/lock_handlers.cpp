@@ -67,25 +67,6 @@ Result<void> check_no_deadlock(FuseRequest& request, const client::FileLock& loc
   return {};
 }
 
-// An append takes its offset from the kernel's size. Under a lock, that must include the changes of
-// the previous holder. The lock is already granted, so an error or a fatal signal only ends the
-// wait.
-Result<void> confirm_locked_size(FuseRequest& request, client::Operation& operation,
-                                 const client::FileLock& lock) {
-  if (!get_adapter(request.handle).may_have_changed_file(lock.file_handle)) {
-    return {};
-  }
-  request.is_cancelled_by_any_signal = nullptr;
-  request.reply_to_signal = [handle = request.handle] { fuse_reply_err(handle, 0); };
-  const Result<void> result = get_adapter(request.handle)
-                                  .get_coherence()
-                                  .confirm_size(request, operation, lock.target.inode_id);
-  return !result &&
-                 (result.error().code == client::kWouldBlock || result.error().code == kPostponed)
-             ? result
-             : Result<void>();
-}
-
 void run_lock_request(fuse_req_t handle, const client::FileLock& lock, client::LockAction action) {
   FuseAdapter& adapter = get_adapter(handle);
   const FuseRequestPointer lock_request = adapter.make_request(
@@ -99,8 +80,6 @@ void run_lock_request(fuse_req_t handle, const client::FileLock& lock, client::L
         if (action == client::LockAction::kTest) {
           reply_with_conflict(request.handle, conflict);
         } else {
-          RETURN_IF_ERROR(conflict ? Result<void>()
-                                   : confirm_locked_size(request, operation, lock));
           fuse_reply_err(request.handle, conflict ? EAGAIN : 0);
         }
         return {};
