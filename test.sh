@@ -6,6 +6,7 @@ cd "$(dirname "$0")"
 failed_steps=()
 reports=()
 threaded_tests=(fuse monitor mount net storage)
+threaded_labels="^($(IFS='|' && echo "${threaded_tests[*]}"))$"
 
 announce_step() {
   echo "--- [${SECONDS}s] $1"
@@ -45,22 +46,26 @@ build_debug() {
 # Runs in the background, on the CPU time that the tests leave idle.
 build_and_analyze_sanitized() {
   chrt --idle --pid 0 "$BASHPID"
-  build_sanitized && build_debug &&
-    /usr/bin/python3 scripts/run_clang_tidy.py build-sanitized "$job_count"
+  build_sanitized && build_debug || return
+  local exit_status=0
+  /usr/bin/python3 scripts/run_clang_tidy.py build-sanitized "$job_count" || exit_status=$?
+  run_ctest build-sanitized ctest-simulated --label-exclude "$threaded_labels" || exit_status=$?
+  return "$exit_status"
 }
 
 finish_background_job() {
   local exit_status=0
   wait "$background_pid" || exit_status=$?
   cat build/background.log
+  reports+=(build-sanitized/ctest-simulated.xml)
   return "$exit_status"
 }
 
-# Usage: run_ctest DIRECTORY CTEST_OPTION...
+# Usage: run_ctest DIRECTORY REPORT_NAME CTEST_OPTION...
 run_ctest() {
-  reports+=("$1/ctest.xml")
+  reports+=("$1/$2.xml")
   ctest --test-dir "$1" --parallel "$job_count" --timeout 900 --no-tests=error \
-    --output-on-failure --output-junit ctest.xml "${@:2}"
+    --output-on-failure --output-junit "$2.xml" "${@:3}"
 }
 
 # Usage: run_pytest REPORT_NAME PYTEST_OPTION...
@@ -88,16 +93,18 @@ background_pid=$!
 set +m
 trap 'kill -- "-$background_pid" 2>/dev/null || true' EXIT
 
-run_check "Unit and simulation tests" run_ctest build
-run_check "Cluster tests" run_pytest pytest -m "not calls_sync" -n "$cluster_count" --dist loadfile
+run_check "Unit and simulation tests" run_ctest build ctest
+run_check "Cluster tests" \
+  run_pytest pytest -m "not calls_sync" -n "$((3 * cluster_count / 2))" --dist loadfile
 run_check "Cluster tests that call sync(2)" run_pytest pytest-sync -m calls_sync
 run_check "Reproducers" run_pytest pytest-reproducers tests/reproducers -n "$((3 * cluster_count))"
-run_check "Sanitized builds and clang-tidy" finish_background_job
+run_check "Sanitized builds, clang-tidy, and simulations under ASan and UBSan" finish_background_job
 trap - EXIT
-run_check "Unit and simulation tests under ASan and UBSan" run_ctest build-sanitized
+run_check "Tests with threads under ASan and UBSan" \
+  run_ctest build-sanitized ctest --label-regex "$threaded_labels"
 export TSAN_OPTIONS="suppressions='$PWD/tests/thread_sanitizer.supp'"
 run_check "Unit tests of the Debug build under TSan" \
-  run_ctest build-debug --exclude-regex '_NOT_BUILT|_fuzzer'
+  run_ctest build-debug ctest --exclude-regex '_NOT_BUILT|_fuzzer'
 EPOCHFS_BINARY=build-debug/epochfs run_check "Cluster tests of the Debug build under TSan" \
   run_pytest pytest-debug -m "thread_sanitizer and not calls_sync" -n "$cluster_count"
 
