@@ -1,6 +1,6 @@
 # Bug 69: a lookup of a renamed directory's old name detaches the mounts beneath it
 
-Status: open.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -14,11 +14,18 @@ gone and `getcwd` gave `ENOENT`.
 A revalidation that does not return the dentry's inode makes the kernel call `d_invalidate`,
 wherever that dentry is by then. Only `ENOMEM` and `EINTR` avoid that, and they reach the program.
 
-## Attempts
+## Fix and cost
 
-None was built. The daemon would have to move the dentry before any lookup of the old name, which is
-also the fix of bug 70.
+Those of bug 70: the dentry has moved when the rename returns.
+
+## What remains
+
+- After `RENAME_EXCHANGE`, each new name is the other directory's old name. The first lookup therefore invalidates one of
+  them.
+- A lookup of the old name that starts before the rename has returned. It could only be answered with the old directory,
+  which other calls may already have seen under its new name.
 
 ## Tests
 
-`tests/reproducers/mount/remote_rename_detaches_mounts_and_cwd.py` is an expected failure.
+`tests/reproducers/mount/remote_rename_detaches_mounts_and_cwd.py` passes.
+`test_an_exchange_of_directories_keeps_the_mounts_beneath_them` in `tests/cluster/test_watches.py` is an expected failure.

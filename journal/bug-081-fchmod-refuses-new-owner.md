@@ -1,11 +1,35 @@
 # Bug 81: `fchmod` refuses the owner that another mount has set
 
-Status: open.
+Status: partly fixed.
 
-An independent tester (a model) showed it. `fchmod`, `futimens` and `fchown` give `EPERM` to the new owner of an open
-file.
+Found by an independent tester (a model).
 
-The kernel checks its cached owner before any request. The `chown` would have to wait until each kernel that has the
-file open knows the new owner.
+## Symptom
 
-No fix has been attempted yet. `tests/reproducers/programs/known_fchmod_refuses_new_owner.py` is an expected failure.
+`fchmod`, `futimens` and `fchown` gave `EPERM` to the new owner of an open file or directory.
+
+## Cause
+
+`setattr_prepare` checks the kernel's copy of the owner before any request, even after an invalidation.
+
+## Fix
+
+A `chown` of a [watched](bug-052-sendfile-stops-at-old-size.md) object returns once each watcher has refreshed its kernel.
+Unlike a resize, it delays no recall meanwhile, so the watcher uses an ordinary refresh under a lease. No request reports a
+working directory or a mount point, so every directory that a kernel knows is watched.
+
+## What remains
+
+No request reports an `O_PATH` descriptor, an open special file, or a bind mount of a file either. Watching every known
+file would cover them. It was rejected, because `chown -R` would take several round trips for each file that another
+mount has only listed. The cases of a [missed update](../docs/kernel-caches.md#watched-objects) remain too.
+
+## Tests
+
+`tests/reproducers/programs/known_fchmod_refuses_new_owner.py` passes. `test_each_chown_reaches_the_other_kernel` in
+`tests/cluster/test_watches.py` failed before, and passes. `test_a_chown_reaches_a_file_that_has_only_an_o_path_descriptor`
+is an expected failure.
+
+## Cost
+
+A `chown` of a file that is open elsewhere, or of a directory that another kernel knows, takes four or more round trips.

@@ -1,6 +1,6 @@
 # Bug 202: calls by path refuse the new owner beside a local writer
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -25,8 +25,8 @@ The lookup of an open file confirms changed permissions with a refresh.
 
 One refresh per change.
 
-## Limit
+## Without file handles
 
-A daemon without file handles can refresh the file only if the caller has it open, so it keeps the bug.
-`test_chmod_accepts_the_new_owner_if_the_daemon_cannot_open_by_handle` in `tests/cluster/test_callers.py`
-is an expected failure.
+Such a daemon could refresh the file only if the caller had it open. Since the fix of bug 81, the `chown` waits until the
+daemon has opened and refreshed the file. `test_chmod_accepts_the_new_owner_if_the_daemon_cannot_open_by_handle` in
+`tests/cluster/test_callers.py` was an expected failure, and passes.

@@ -1,6 +1,6 @@
 # Bug 203: `chmod` of a mount point refuses its new owner
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -14,11 +14,10 @@ After another mount's `chown` of the root of a `subdir` mount, its new owner got
 `setattr_prepare` uses the kernel's copy of the owner. A walk that ends at the root of a mount sends
 no request before that.
 
-## Attempts
+## Fix and cost
 
-None was built. As for bug 81, the remote call would have to wait until this kernel has the new
-owner.
+Those of bug 81, with the same limits.
 
 ## Tests
 
-`tests/reproducers/mount/new_owner_cannot_chmod_mount_root.py` is an expected failure.
+`tests/reproducers/mount/new_owner_cannot_chmod_mount_root.py` passes.

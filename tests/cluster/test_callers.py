@@ -135,20 +135,21 @@ def test_a_handled_signal_fails_no_call(holding_cluster, signal_number):
     assert (directory / "log").read_text() == "012345"
 
 
+# With only an O_PATH descriptor the kernel keeps the old owner, so the daemon must check the call.
 CHANGE_MODE_AFTER_INPUT = """
 import os, sys
-descriptor = os.open("file", os.O_RDONLY)
+descriptor = os.open("file", os.O_PATH)
 print(flush=True)
 input()
 try:
-    os.fchmod(descriptor, 0o2666)
+    os.chmod(f"/proc/self/fd/{descriptor}", 0o2666)
 except OSError as error:
     sys.exit(error.errno)
 """
 
 
 def change_mode_after_chown(directories, prefix, user_id, group_id):
-    """Returns the errno of an fchmod on mount 1, which opened the file before mount 0's chown."""
+    """Returns the errno of a chmod on mount 1, which opened the file before mount 0's chown."""
     command = [*prefix, "/usr/bin/python3", "-c", CHANGE_MODE_AFTER_INPUT]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with subprocess.Popen(command, cwd=directories[1], **pipes) as process:
@@ -357,7 +358,12 @@ def test_a_hidden_mkdir_of_a_moved_directory_gets_no_estale(start_cluster, tmp_p
     (cluster.mounts[0] / "source/file").touch()
     with mount_in_pid_namespace(cluster, tmp_path / "mount") as mount:
         (mount / "old/moved").stat()
-        (cluster.mounts[0] / "old/moved").rename(cluster.mounts[0] / "new/moved")
+        # A mount point keeps the daemon from following the move.
+        subprocess.run(["mount", "-t", "tmpfs", "none", mount / "new"], check=True)
+        try:
+            (cluster.mounts[0] / "old/moved").rename(cluster.mounts[0] / "new/moved")
+        finally:
+            subprocess.run(["umount", mount / "new"], check=True)
         (cluster.mounts[1] / "source/file").chmod(0o600)
         cluster.signal_node("mount-1", signal.SIGSTOP)
         # This call holds the kernel's rename lock while it waits for the lease of mount 1.
@@ -385,7 +391,6 @@ while True:
 
 
 @needs_root
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=False, reason="bug 202: no refresh; a race")
 def test_chmod_accepts_the_new_owner_if_the_daemon_cannot_open_by_handle(
     shared_cluster, directories, tmp_path
 ):

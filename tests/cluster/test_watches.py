@@ -168,19 +168,23 @@ def test_two_mounts_move_directories_that_the_other_watches(directories):
         assert sorted(os.listdir(directory / "a")) == ["0", "1"]
 
 
-def test_dot_dot_follows_a_move_during_an_expired_session(start_cluster):
+def expect_bug(number, strict=True):
+    return pytest.mark.xfail(raises=pytest.fail.Exception, strict=strict, reason=f"bug {number}")
+
+
+@expect_bug(70)
+def test_paths_follow_a_move_during_an_expired_session(start_cluster):
     cluster = start_cluster(rtt="2ms", lease="4s")
     for name in ("old/build", "new/marker"):
         (cluster.mounts[0] / name).mkdir(parents=True)
     with open_descriptor(cluster.mounts[1] / "old/build", os.O_PATH) as watcher:
         with pause_mount(cluster, "mount-1"):
             (cluster.mounts[0] / "old/build").rename(cluster.mounts[0] / "new/build")
+        first_path = get_kernel_path(watcher)
         os.stat("../marker", dir_fd=watcher)
         assert get_kernel_path(watcher) == str(cluster.mounts[1] / "new/build")
-
-
-def expect_bug(number, strict=True):
-    return pytest.mark.xfail(raises=pytest.fail.Exception, strict=strict, reason=f"bug {number}")
+        if first_path != get_kernel_path(watcher):
+            pytest.fail(f"the path was {first_path} before the path walk")
 
 
 @expect_bug(52, strict=False)
