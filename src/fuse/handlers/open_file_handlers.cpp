@@ -169,8 +169,20 @@ Task defer_reply(fuse_req_t handle, Task reply) {
   return [&adapter, request] { adapter.get_runner().run_request(request); };
 }
 
+// That applies to flock, to the locks of an open file description, and to a written program.
+bool may_unlock_at_release(FuseAdapter& adapter, InodeId inode_id, const fuse_file_info& info) {
+  const client::Client& client = adapter.get_client();
+  return client.is_lock_target({inode_id, proto::LOCK_FAMILY_FLOCK}) ||
+         client.find_local_conflict({.target = {inode_id, proto::LOCK_FAMILY_FCNTL},
+                                     .range = {.mode = proto::LOCK_MODE_EXCLUSIVE},
+                                     .owner_id = info.lock_owner}) ||
+         (client.is_lock_target({inode_id, proto::LOCK_FAMILY_EXECUTION}) &&
+          adapter.get_process_checks().is_read_write_handle(info.fh));
+}
+
 void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {
   FuseAdapter& adapter = get_adapter(handle);
+  adapter.get_process_checks().record_flush(info->fh, fuse_req_ctx(handle)->pid);
   // Unlocking a whole file splits no lock, so it cannot fail.
   std::ignore = adapter.get_client().unlock_range(
       {.target = {inode_id, proto::LOCK_FAMILY_FCNTL}, .owner_id = info->lock_owner});
@@ -194,8 +206,8 @@ void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) 
                                                    defer_reply(handle, finish_flush));
     };
   }
-  // Only RELEASE removes a flock, and the kernel sends it after the last READ of the handle.
-  if (adapter.get_client().is_lock_target({inode_id, proto::LOCK_FAMILY_FLOCK})) {
+  // The kernel sends RELEASE only after the last READ of the handle.
+  if (may_unlock_at_release(adapter, inode_id, *info)) {
     adapter.get_coherence().end_read_ahead(inode_id, info->fh, defer_reply(handle, finish_flush));
   } else {
     finish_flush();

@@ -107,13 +107,4 @@ bool ProcessChecks::is_mappable_after_lost_lock(const FuseRequest& request,
   return !thread_ids.empty() && !check_no_lost_lock(client_, handles_, thread_ids);
 }
 
-bool ProcessChecks::has_only_lost_lock_openers(InodeId inode_id) const {
-  return !client_.get_lost_lock_handles().empty() &&
-         !handles_.list_read_write_openers(inode_id).empty() &&
-         std::ranges::all_of(handles_.list_openers(inode_id), [this](pid_t thread_id) {
-           return read_thread_status(thread_id) &&
-                  !check_no_lost_lock(client_, handles_, std::array{thread_id});
-         });
-}
-
 }  // namespace epochfs::fuse

@@ -45,15 +45,16 @@ class ProcessChecks {
   // Whether a process that has lost a file lock could store to the pages of this READ or WRITE.
   [[nodiscard]] bool is_mappable_after_lost_lock(const FuseRequest& request,
                                                  uint64_t file_handle) const;
-  // Whether only processes that have lost a file lock have the file open, and one could map it.
-  [[nodiscard]] bool has_only_lost_lock_openers(InodeId inode_id) const;
-  void revoke_handles(InodeId inode_id) { handles_.revoke_handles(inode_id); }
 
   [[nodiscard]] std::vector<pid_t> list_read_write_openers(InodeId inode_id) const {
     return handles_.list_read_write_openers(inode_id);
   }
   [[nodiscard]] std::vector<uint64_t> list_execution_handles(InodeId inode_id) const {
     return handles_.list_handles(inode_id, FileUse::kExecute);
+  }
+  [[nodiscard]] bool is_read_write_handle(uint64_t file_handle) const {
+    const FileHandle* handle = handles_.find_handle(file_handle);
+    return handle != nullptr && handle->is_read_write;
   }
   [[nodiscard]] bool has_read_only_handle(InodeId inode_id) const {
     return handles_.has_handle(inode_id, FileUse::kRead);

@@ -46,16 +46,6 @@ std::vector<pid_t> HandleTable::list_read_write_openers(InodeId inode_id) const 
   return thread_ids;
 }
 
-std::vector<pid_t> HandleTable::list_openers(InodeId inode_id) const {
-  std::vector<pid_t> thread_ids;
-  for (const auto& [file_handle, handle] : handles_) {
-    if (handle.inode_id == inode_id) {
-      thread_ids.push_back(handle.opener_thread_id);
-    }
-  }
-  return thread_ids;
-}
-
 std::vector<uint64_t> HandleTable::list_handles(InodeId inode_id, FileUse use) const {
   std::vector<uint64_t> file_handles;
   if (has_handle(inode_id, use)) {
@@ -66,12 +56,6 @@ std::vector<uint64_t> HandleTable::list_handles(InodeId inode_id, FileUse use) c
     }
   }
   return file_handles;
-}
-
-void HandleTable::revoke_handles(InodeId inode_id) {
-  for (auto& [file_handle, handle] : handles_) {
-    handle.is_read_write &= handle.inode_id != inode_id;
-  }
 }
 
 void HandleTable::adjust_counts(const FileHandle& handle, int difference) {

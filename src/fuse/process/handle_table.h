@@ -37,15 +37,11 @@ class HandleTable {
   [[nodiscard]] bool has_handle(InodeId inode_id, FileUse use) const;
   // Returns the opener of each read-write handle of the file. Visits every handle of the mount.
   [[nodiscard]] std::vector<pid_t> list_read_write_openers(InodeId inode_id) const;
-  // The same for all handles of the file.
-  [[nodiscard]] std::vector<pid_t> list_openers(InodeId inode_id) const;
   [[nodiscard]] std::vector<uint64_t> list_handles(InodeId inode_id, FileUse use) const;
   void record_close_by_opener(uint64_t file_handle) {
     handles_.at(file_handle).is_closed_by_opener = true;
   }
   [[nodiscard]] const auto& get_handles() const { return handles_; }
-  // Reports that the present handles of the file can no longer reach its pages.
-  void revoke_handles(InodeId inode_id);
 
  private:
   struct Counts {
