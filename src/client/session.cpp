@@ -47,7 +47,8 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
       deadlocks(context, requester, locks, environment.is_process_waiting),
       sharing(context, cache, [this] { sweeper.schedule_step(); }),
       sweeper(context, pipeline, cache, sharing, acquirer, relinquisher, environment.upper_cache),
-      unused_leases(context, pipeline, cache, acquirer, allocator, relinquisher),
+      unused_leases(context, pipeline, cache, acquirer, allocator, relinquisher,
+                    environment.is_object_needed),
       references(environment.references),
       paths(environment.paths) {
   link->set_handlers({

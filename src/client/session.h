@@ -46,7 +46,8 @@ struct SessionEnvironment {
   disk_cache::DiskCache* disk_cache = nullptr;
   UpperCache* upper_cache = nullptr;
   Task retry_operations;
-  Task retry_all_operations;  // Also those that nothing has woken.
+  Task retry_all_operations;                      // Also those that nothing has woken.
+  std::function<bool(InodeId)> is_object_needed;  // By a waiting operation.
   RecallHandler::DeferralPredicate should_defer_recall;
   std::function<void(const proto::SessionState&)> on_inactive;
   std::function<void(const std::string& reason)> on_epoch_rejected;

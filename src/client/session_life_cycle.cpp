@@ -180,6 +180,8 @@ SessionEnvironment SessionLifeCycle::make_environment() {
       .upper_cache = callbacks_.upper_cache,
       .retry_operations = [this] { operations_.resume_operations(); },
       .retry_all_operations = [this] { operations_.retry_operations(); },
+      .is_object_needed =
+          [this](InodeId inode_id) { return operations_.is_object_needed(inode_id); },
       .should_defer_recall =
           [this](ShardId shard_id, const proto::Recall& recall) {
             return operations_.should_defer_recall(shard_id, recall);

@@ -20,13 +20,15 @@ constexpr uint64_t kStepVisitCount = 4096;
 UnusedLeaseSweeper::UnusedLeaseSweeper(SessionContext& context, const EpochPipeline& pipeline,
                                        ObjectCache& cache, const LeaseAcquirer& acquirer,
                                        const InodeAllocator& allocator,
-                                       LeaseRelinquisher& relinquisher)
+                                       LeaseRelinquisher& relinquisher,
+                                       std::function<bool(InodeId)> is_needed)
     : context_(context),
       pipeline_(pipeline),
       cache_(cache),
       acquirer_(acquirer),
       allocator_(allocator),
       relinquisher_(relinquisher),
+      is_needed_(std::move(is_needed)),
       full_pass_time_(context.runtime.get_time()) {
   step_timer_.start_periodic(kStepInterval, [this] {
     accepted_sequences_.push_back(pipeline_.get_accepted_sequence());
@@ -36,10 +38,10 @@ UnusedLeaseSweeper::UnusedLeaseSweeper(SessionContext& context, const EpochPipel
       accepted_sequences_.pop_front();
     }
     lower_evicted_leases();
-    // A mutation that waits for one lease would lose the others that it has acquired.
     if (acquirer_.has_mutation_request()) {
       record_demand(context_.runtime.get_time());
-    } else if (pipeline_.has_edges() && unanswered_request_count_ == 0) {
+    }
+    if (pipeline_.has_edges() && unanswered_request_count_ == 0) {
       run_step();
     }
     absl::erase_if(pin_expiry_times_, [now = context_.runtime.get_time()](const auto& pin) {
@@ -108,6 +110,10 @@ void UnusedLeaseSweeper::run_step() {
       range.end = std::min(range.end, Key{range.begin.inode_id + kStepVisitCount, 0});
       cache_.visit_inodes(range, [&](const Inode& inode) {
         ++visit_count;
+        // A mutation that waits for one lease must keep the others that it has acquired.
+        if (is_needed_(inode.inode_id)) {
+          return;
+        }
         // The kernel would have to drop the pages of a mapped file, even if it only reads them.
         if (inode.page_reservation == nullptr) {
           add_unused_keys(inode, range, now, unused_keys);

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <deque>
+#include <functional>
 
 #include "client/lease/lease_relinquisher.h"
 
@@ -16,7 +17,7 @@ class UnusedLeaseSweeper {
  public:
   UnusedLeaseSweeper(SessionContext& context, const EpochPipeline& pipeline, ObjectCache& cache,
                      const LeaseAcquirer& acquirer, const InodeAllocator& allocator,
-                     LeaseRelinquisher& relinquisher);
+                     LeaseRelinquisher& relinquisher, std::function<bool(InodeId)> is_needed);
 
   // Reports that a mutation lacks a lease, or changes another session's object for the first time.
   // While that continues, the leases that a prefetch has obtained for changes stay, except in
@@ -40,6 +41,7 @@ class UnusedLeaseSweeper {
   const LeaseAcquirer& acquirer_;
   const InodeAllocator& allocator_;
   LeaseRelinquisher& relinquisher_;
+  std::function<bool(InodeId)> is_needed_;  // By a waiting operation.
   TimePoint demand_time_;
   bool ignores_demand_ = false;  // In the current pass.
   TimePoint full_pass_time_;     // The end of the latest pass that ignored the demand, or had none.

@@ -46,6 +46,9 @@ class OperationQueue {
       visitor(operation.state);
     }
   }
+  [[nodiscard]] bool is_object_needed(InodeId inode_id) const {
+    return needs_.is_object_needed(inode_id);
+  }
 
  private:
   struct WaitingOperation {
