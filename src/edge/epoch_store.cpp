@@ -22,7 +22,8 @@ constexpr SessionId kRevocationSessionId = 0;
 
 // Returns whether forgetting `log` loses neither an epoch nor the fence of a running recovery.
 bool is_unused(const SessionLog& log) {
-  return log.epochs.empty() && log.connection_count == 0 && (log.is_discarded || !log.is_fenced);
+  return log.epochs.empty() && log.connection_count == 0 &&
+         (log.is_discarded || log.is_retained || !log.is_fenced);
 }
 
 }  // namespace
@@ -56,14 +57,6 @@ SessionLog& EpochStore::find_or_create_log(SessionLogKey key) {
     write_state(entry->second);
   }
   return entry->second;
-}
-
-uint64_t EpochStore::get_stored_bytes() const {
-  uint64_t stored_bytes = live_bytes_;
-  for (const auto& [retention_number, key] : retained_logs_) {
-    stored_bytes -= logs_.at(key).charged_bytes;
-  }
-  return stored_bytes;
 }
 
 bool EpochStore::ensure_capacity(uint64_t change_set_bytes) {
@@ -113,19 +106,30 @@ void EpochStore::fence_log(SessionLog& log) {
 void EpochStore::discard_log(SessionLog& log) {
   if (!std::exchange(log.is_discarded, true)) {
     log.is_fenced = true;
-    retained_logs_.erase({log.retention_number, log.key});
+    end_retention(log);
     write_state(log);
   }
 }
 
 void EpochStore::retain_log(SessionLog& log) {
-  if (log.epochs.empty()) {
-    discard_log(log);
-  } else if (log.retention_number == 0) {
+  if (!log.is_discarded && !log.is_retained) {
     log.is_fenced = true;
     log.retention_number = retained_logs_.empty() ? 1 : retained_logs_.rbegin()->first + 1;
-    retained_logs_.emplace(log.retention_number, log.key);
+    begin_retention(log);
     write_state(log);
+  }
+}
+
+void EpochStore::begin_retention(SessionLog& log) {
+  log.is_retained = true;
+  retained_logs_.emplace(log.retention_number, log.key);
+  retained_bytes_ += log.charged_bytes;
+}
+
+void EpochStore::end_retention(SessionLog& log) {
+  if (std::exchange(log.is_retained, false)) {
+    retained_logs_.erase({log.retention_number, log.key});
+    retained_bytes_ -= log.charged_bytes;
   }
 }
 
@@ -150,7 +154,7 @@ void EpochStore::list_logs(ShardId shard_id, proto::EdgeRecoverReply& reply) con
        entry != logs_.end() && get_shard_id(entry->first.session_id) == shard_id &&
        std::cmp_less(reply.logs_size(), options_.retained_log_count);
        ++entry) {
-    if (const SessionLog& log = entry->second; !log.is_discarded && log.retention_number == 0) {
+    if (const SessionLog& log = entry->second; !log.is_discarded && !log.is_retained) {
       proto::EdgeLogSummary& summary = *reply.add_logs();
       summary.set_session_id(log.key.session_id);
       summary.set_credential_id(log.key.credential_id);
@@ -221,7 +225,7 @@ void EpochStore::finish_replay(SessionLog& log) {
   }
   log.synced_sequence = end_sequence;
   if (log.retention_number != 0 && !log.is_discarded) {
-    retained_logs_.emplace(log.retention_number, log.key);
+    begin_retention(log);
   }
 }
 
@@ -255,6 +259,7 @@ void EpochStore::index_record(SessionLog& log, const proto::EdgeLogRecord& recor
   live_records_.emplace_hint(live_records_.end(), position, live_record);
   live_bytes_ += live_record.charged_bytes;
   log.charged_bytes += live_record.charged_bytes;
+  retained_bytes_ += log.is_retained ? live_record.charged_bytes : 0;
   end_position_ = position + size_bytes;
 
   if (record.first_sequence() == 0) {
@@ -284,6 +289,7 @@ void EpochStore::release_record(Position position) {
   const LiveRecord record = live_records_.extract(position).mapped();
   live_bytes_ -= record.charged_bytes;
   record.log->charged_bytes -= record.charged_bytes;
+  retained_bytes_ -= record.log->is_retained ? record.charged_bytes : 0;
 }
 
 void EpochStore::release_obsolete_epochs(SessionLog& log) {
@@ -327,6 +333,7 @@ void EpochStore::relocate_oldest_records() {
     if (logs_.size() > options_.retained_log_count && is_unused(log) && !stores_revocation(log)) {
       PROBE("edge.log_forgotten");
       release_record(position);
+      end_retention(log);
       logs_.erase(SessionLogKey(log.key));
     } else {
       PROBE("edge.record_relocated");

@@ -42,6 +42,7 @@ struct SessionLog {
   bool is_fenced = false;
   bool is_discarded = false;
   uint64_t retention_number = 0;  // See EdgeLogRecord.
+  bool is_retained = false;       // It has such a number, and is not discarded.
   uint64_t charged_bytes = 0;
   std::optional<proto::HistoryPosition> history_position;
   std::map<Sequence, StoredEpoch> epochs;  // By first sequence.
@@ -73,7 +74,7 @@ class EpochStore {
   [[nodiscard]] SessionLog& find_or_create_log(SessionLogKey key);
 
   // Excludes the retained logs.
-  [[nodiscard]] uint64_t get_stored_bytes() const;
+  [[nodiscard]] uint64_t get_stored_bytes() const { return live_bytes_ - retained_bytes_; }
   // Returns whether an epoch of this size fits. Discards retained logs if that is necessary.
   [[nodiscard]] bool ensure_capacity(uint64_t change_set_bytes);
 
@@ -108,6 +109,8 @@ class EpochStore {
   };
 
   void replay_record(Position position, std::string_view bytes);
+  void begin_retention(SessionLog& log);
+  void end_retention(SessionLog& log);
   void finish_replay(SessionLog& log);
   [[nodiscard]] bool stores_revocation(const SessionLog& log) const;
   void write_state(SessionLog& log);
@@ -132,6 +135,7 @@ class EpochStore {
   std::set<std::pair<uint64_t, SessionLogKey>> retained_logs_;  // With their retention numbers.
   std::set<uint64_t> revoked_ids_;
   uint64_t live_bytes_ = 0;
+  uint64_t retained_bytes_ = 0;  // The part of `live_bytes_` in `retained_logs_`.
   Position trim_position_ = 0;
   Position end_position_ = 0;
   bool is_compacting_ = false;
