@@ -1,0 +1,52 @@
+"""A cut office delays each directory rename in an unrelated tree by a lease period, and ".." is
+old.
+
+Trigger: on mount 1, one mv into the cut office's own directory waits. Mount 0 then moves a
+directory of another tree, which mount 1 has open and the cut office has never used.
+Expected: the rename takes a few round trips, and ".." on mount 1 is then the new parent.
+Control: no mv waits on mount 1.
+"""
+
+import os
+import time
+
+from support.cluster import start_cluster
+from support.files import write_file
+from support.runner import IS_CONTROL, make_outcome, run_reproducer
+
+
+def run_case():
+    with start_cluster("--servers=1", "--mounts=3", "--sites=3", "--lease=6s") as cluster:
+        mover, watcher, isolated = map(cluster.get_path, range(3))
+        for name in ("tree/old/build", "tree/new", "outbox", "offices"):
+            os.makedirs(f"{mover}/{name}")
+        for name in ("old", "new"):
+            write_file(f"{mover}/tree/{name}/config", name.encode())
+        write_file(f"{watcher}/outbox/file", b"data")
+        os.mkdir(f"{isolated}/offices/inbox")
+        os.stat(f"{watcher}/offices/inbox")
+        write_file(f"{isolated}/offices/inbox/other", b"data")
+        descriptor = os.open(f"{watcher}/tree/old/build", os.O_PATH)
+        inbox = os.open(f"{watcher}/offices/inbox", os.O_PATH)
+        write_file(f"{isolated}/offices/inbox/file", b"data")
+        cluster.partition_nodes("site-2")
+        if not IS_CONTROL:
+            cluster.start_caller(
+                lambda: os.rename(f"{watcher}/outbox/file", "file", dst_dir_fd=inbox)
+            )
+        time.sleep(10)  # The cut session expires.
+        actual = []
+        for source, target in (("old", "new"), ("new", "old"), ("old", "new")):
+            start_time = time.monotonic()
+            os.rename(f"{mover}/tree/{source}/build", f"{mover}/tree/{target}/build")
+            actual.append(round(time.monotonic() - start_time, 1))
+        content = os.read(os.open("../config", os.O_RDONLY, dir_fd=descriptor), 10)
+        cluster.heal_partitions()
+        return make_outcome(
+            max(actual) < 3 and content == b"new",
+            "renames below 3 s, and b'new'",
+            (actual, content),
+        )
+
+
+run_reproducer(run_case)
