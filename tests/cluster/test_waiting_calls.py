@@ -11,7 +11,13 @@ from pathlib import Path
 import pytest
 from conftest import run_cluster
 from harness import TIMEOUT_SECONDS, is_process_stopped, list_mount_points, wait_until
-from posix_support import USER_ID, make_mount_command, make_user_command, needs_root
+from posix_support import (
+    USER_ID,
+    get_mount_status,
+    make_mount_command,
+    make_user_command,
+    needs_root,
+)
 
 pytestmark = needs_root
 
@@ -33,7 +39,7 @@ class Case:
     working_directory: str = "."
     # If set, the daemon answers the earlier requests, so that the call waits in this function.
     kernel_function: str = ""
-    is_hidden: bool = False  # The caller is outside the PID namespace of its daemon.
+    is_hidden: bool = False  # Its daemon may not trace the caller.
 
 
 def make_ancestor_case(call, change, expected="EACCES", working_directory="."):
@@ -172,13 +178,13 @@ def run_shell_command(directory, command):
 
 @contextmanager
 def start_hidden_daemon(cluster, path):
-    """Yields the process id of a daemon that has its own PID namespace."""
+    """Yields the process id of a daemon that may not trace other users."""
     path.mkdir()
-    command = ["unshare", "--pid", "--fork", "--kill-child", *make_mount_command(cluster, path)]
-    with subprocess.Popen([*command, "--foreground", "-o", "allow_other"]) as parent:
+    command = ["setpriv", "--bounding-set=-sys_ptrace", *make_mount_command(cluster, path)]
+    with subprocess.Popen([*command, "--foreground", "-o", "allow_other"]) as daemon:
         try:
             wait_until(lambda: list_mount_points(path))
-            yield int(Path(f"/proc/{parent.pid}/task/{parent.pid}/children").read_text())
+            yield daemon.pid
         finally:
             subprocess.run(["umount", "-ifl", path], check=True)
 
@@ -220,7 +226,16 @@ def outputs(tmp_path_factory):
             )
             for name, case in CASES.items():
                 run_shell_command(cluster.mounts[0] / name, case.change)
+            # The hidden calls must be waiting in their daemon when it learns of the expiry.
+            cluster.flush(0)
+            cluster.signal_node("server-0", signal.SIGSTOP)
+            os.kill(hidden_process_id, signal.SIGCONT)
+            wait_until(
+                lambda: get_mount_status(hidden_mount)["blocked_operation_count"]
+                >= sum(case.is_hidden for case in CASES.values())
+            )
         finally:
+            cluster.signal_node("server-0", signal.SIGCONT)
             cluster.signal_node("mount-1", signal.SIGCONT)
             os.kill(hidden_process_id, signal.SIGCONT)
             cluster.heal()
