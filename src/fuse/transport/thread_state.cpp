@@ -152,12 +152,12 @@ class RunnableThread {
 
   [[nodiscard]] bool has_slept_or_returned() {
     const std::optional<ThreadStatus> status = read_thread_status(thread_id_);
-    if (!status || !status->is_runnable) {
+    if (!status || !status->is_runnable || is_preempted_in_user_mode()) {
       return true;
     }
     const Duration cpu_time = read_cpu_time() - start_cpu_time_;
     if (may_be_unrelated_) {
-      return cpu_time >= kMaxKernelCpuTime || is_preempted_in_user_mode();
+      return cpu_time >= kMaxKernelCpuTime;
     }
     if (!sampler_ && cpu_time >= kUnsampledCpuTime) {
       sampler_.emplace(thread_id_);
