@@ -11,11 +11,12 @@
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
-#include "fuse/process/call_registers.h"
 
 namespace epochfs::fuse {
 
-// Returns the mode for an opener that the daemon cannot trace; see open_file.
+// The page cache splits a write at a partial page, and stores an append at a stale offset. But a
+// direct read pins its buffer, and loses its data if that is a mapped page which is dropped
+// meanwhile. So a handle that can read is direct only if it appends.
 OpenMode Coherence::choose_open_mode(int flags) const {
   if ((flags & O_ACCMODE) != O_RDWR) {
     return {.is_direct = (flags & O_ACCMODE) == O_WRONLY};
@@ -91,14 +92,8 @@ Result<void> Coherence::restart_truncating_open(Request& request, InodeId inode_
                     inode_id);
 }
 
-// A cached write changes pages before its request, even if it then fails or appends at an outdated
-// offset. But a direct read pins its buffer, and loses its data if that is a mapped page which is
-// dropped meanwhile, unless the daemon can trace the reader. See reply_to_direct_read.
 OpenMode Coherence::open_file(pid_t thread_id, InodeId inode_id, int flags) {
-  OpenMode mode = choose_open_mode(flags);
-  if (mode.is_mappable && !mode.is_direct && kernel_.has_direct_mappings()) {
-    mode.is_direct = !read_call_text(thread_id).empty();
-  }
+  const OpenMode mode = choose_open_mode(flags);
   restarted_calls_.erase(thread_id);
   if (KernelInode* inode = inodes_.find_inode(inode_id)) {
     if (inode->open_count++ == 0) {

@@ -1,6 +1,5 @@
 #include "fuse/handlers/direct_reads.h"
 
-#include <algorithm>
 #include <functional>
 #include <memory>
 #include <utility>
@@ -22,7 +21,8 @@ struct DirectRead {
   uint64_t offset = 0;
   std::string data;
   bool is_inspected = false;
-  ReadBuffers buffers;  // Those on this mount that have yet to receive their data.
+  bool is_caller_running = false;
+  std::vector<MappedBuffer> buffers;  // Those on this mount that have yet to receive their data.
   Result<void> copy_result;
 };
 
@@ -38,13 +38,13 @@ void start_step(fuse_req_t handle, FuseRequest::Body body, const RequestArgument
 }
 
 void store_next_buffer(fuse_req_t handle, const DirectReadPointer& read) {
-  if (read->buffers.parts.empty()) {
+  if (read->buffers.empty()) {
     fuse_reply_buf(handle, read->data.data(), read->data.size());
     return;
   }
   PROBE("fuse.direct_read_into_mapping");
-  const MappedBuffer buffer = read->buffers.parts.front();
-  read->buffers.parts.erase(read->buffers.parts.begin());
+  const MappedBuffer buffer = read->buffers.front();
+  read->buffers.erase(read->buffers.begin());
   const auto store_data = [read, buffer](FuseRequest& request,
                                          client::Operation& operation) -> Result<void> {
     FuseAdapter& adapter = get_adapter(request.handle);
@@ -60,12 +60,13 @@ void store_next_buffer(fuse_req_t handle, const DirectReadPointer& read) {
 
 // Runs outside the lock of the handlers. Also fills the buffers that belong to other mounts.
 void inspect_reader(const DirectReadPointer& read, pid_t thread_id, dev_t device_number) {
-  read->buffers = find_mapped_buffers(thread_id, read->source_id,
-                                      {read->offset, read->offset + read->data.size()});
-  for (const MappedBuffer& buffer : std::exchange(read->buffers.parts, {})) {
+  const auto buffers = find_mapped_buffers(thread_id, device_number, read->source_id,
+                                           {read->offset, read->offset + read->data.size()});
+  read->is_caller_running = !buffers;
+  for (const MappedBuffer& buffer : buffers.value_or(std::vector<MappedBuffer>())) {
     if (buffer.device_number == device_number) {
-      read->buffers.parts.push_back(buffer);
-    } else if (read->copy_result && !read->buffers.is_ambiguous) {
+      read->buffers.push_back(buffer);
+    } else if (read->copy_result) {
       read->copy_result = copy_to_mapping(thread_id, buffer.address, read->get_data(buffer));
     }
   }
@@ -79,21 +80,11 @@ Result<void> find_buffers(const DirectReadPointer& read, FuseRequest& request,
         request, std::bind_front(inspect_reader, read, request.thread_id,
                                  adapter.get_channel().get_locator().get_device_number()));
   }
-  if (read->buffers.is_pending) {
+  if (read->is_caller_running) {
     read->is_inspected = false;
     return adapter.get_coherence().follow_caller(request);
   }
   RETURN_IF_ERROR(read->copy_result);
-  const auto is_dropped = [&](const MappedBuffer& buffer) {
-    const KernelInode* inode = adapter.get_coherence().get_inodes().find_inode(buffer.inode_id);
-    return inode != nullptr && !inode->has_pages;
-  };
-  if (read->buffers.is_ambiguous &&
-      std::ranges::any_of(std::exchange(read->buffers.parts, {}), is_dropped)) {
-    return make_error(std::errc::io_error,
-                      "the buffer for offset={} of inode_id={} may be a page that was dropped",
-                      read->offset, read->source_id);
-  }
   store_next_buffer(request.handle, read);
   return {};
 }

@@ -7,13 +7,11 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <iterator>
 #include <optional>
 #include <string>
 
 #include "fuse/process/call_registers.h"
 #include "fuse/process/process_memory.h"
-#include "fuse/process/submissions.h"
 #include "system/mount_table.h"
 #include "system/thread_files.h"
 
@@ -22,34 +20,7 @@ namespace {
 
 constexpr int kMaxCopyCount = 100;
 
-std::vector<Submission> list_reads(pid_t thread_id, const CallRegisters& call) {
-  const CallArguments& arguments = call.arguments;
-  const auto make_read = [&](bool is_vectored, uint64_t offset) {
-    return std::vector<Submission>{{.descriptor = static_cast<int>(arguments[0]),
-                                    .is_vectored = is_vectored,
-                                    .offset = offset,
-                                    .address = arguments[1],
-                                    .count = arguments[2]}};
-  };
-  switch (call.number) {
-#ifdef __x86_64__
-    case 180:  // The pread64 of i386.
-      return make_read(false, arguments[3] | arguments[4] << 32U);
-    case 3:  // The read of i386.
-#endif
-    case SYS_read:
-    case SYS_readv:
-      return make_read(call.number == SYS_readv, UINT64_MAX);
-    case SYS_pread64:
-    case SYS_preadv:
-    case SYS_preadv2:
-      return make_read(call.number != SYS_pread64, arguments[3]);
-    default:
-      return list_submissions(thread_id, /*is_write=*/false);
-  }
-}
-
-bool is_epochfs_device(pid_t thread_id, dev_t device_number) {
+bool is_in_mount_table(pid_t thread_id, dev_t device_number) {
   const std::string device_text = fmt::format("{}:{}", major(device_number), minor(device_number));
   std::string table;
   std::getline(system::open_thread_file(thread_id, "mountinfo"), table, '\0');
@@ -58,92 +29,50 @@ bool is_epochfs_device(pid_t thread_id, dev_t device_number) {
   });
 }
 
-// Returns the mapped parts of the buffers of `read`, with a `data_offset` within the whole call.
-std::vector<MappedBuffer> list_mapped_parts(pid_t thread_id, const Submission& read) {
-  std::vector<MappedBuffer> parts;
-  uint64_t data_offset = 0;
-  for (const ByteRange& buffer :
-       list_buffers(thread_id, read.address, read.count, read.is_vectored)) {
-    for (const MemoryMapping& mapping : list_shared_writable_mappings(thread_id, buffer)) {
-      const uint64_t address = std::max(buffer.begin, mapping.addresses.begin);
-      if (is_epochfs_device(thread_id, mapping.device_number)) {
-        parts.push_back({mapping.device_number, mapping.inode_number,
-                         mapping.file_offset + (address - mapping.addresses.begin), address,
-                         data_offset + (address - buffer.begin),
-                         std::min(buffer.end, mapping.addresses.end) - address});
-      }
-    }
-    data_offset += buffer.end - buffer.begin;
-  }
-  return parts;
-}
-
-// Keeps the bytes of `parts` whose `data_offset` is in `range`, and makes that relative to `range`.
-void crop_parts(std::vector<MappedBuffer>& parts, const ByteRange& range) {
-  for (MappedBuffer& part : parts) {
-    const uint64_t begin = std::max(part.data_offset, range.begin);
-    const uint64_t end = std::max(begin, std::min(part.data_offset + part.size_bytes, range.end));
-    part.file_offset += begin - part.data_offset;
-    part.address += begin - part.data_offset;
-    part.data_offset = begin - range.begin;
-    part.size_bytes = end - begin;
-  }
-  std::erase_if(parts, [](const MappedBuffer& part) { return part.size_bytes == 0; });
-}
-
-// Returns how many bytes `read` has transferred before `offset` of the file, if it reads that byte.
-std::optional<uint64_t> find_data_offset(pid_t thread_id, const Submission& read, InodeId source_id,
-                                         uint64_t offset) {
-  // The offset of the descriptor advances only at the end of the call.
-  const uint64_t call_offset =
-      read.offset == UINT64_MAX && read.descriptor
-          ? read_descriptor_field(thread_id, *read.descriptor, "pos:").value_or(UINT64_MAX)
-          : read.offset;
-  if (offset < call_offset) {
-    return std::nullopt;
-  }
-  uint64_t size_bytes = 0;
-  for (const ByteRange& buffer :
-       list_buffers(thread_id, read.address, read.count, read.is_vectored)) {
-    size_bytes += buffer.end - buffer.begin;
-  }
-  if (offset - call_offset >= size_bytes ||
-      (read.descriptor &&
-       read_descriptor_field(thread_id, *read.descriptor, "ino:") != source_id)) {
-    return std::nullopt;
-  }
-  return offset - call_offset;
-}
-
 }  // namespace
 
-ReadBuffers find_mapped_buffers(pid_t thread_id, InodeId source_id, const ByteRange& range) {
+std::optional<std::vector<MappedBuffer>> find_mapped_buffers(pid_t thread_id, dev_t device_number,
+                                                             InodeId source_id,
+                                                             const ByteRange& range) {
   const std::string text = read_call_text(thread_id);
-  const std::optional<CallRegisters> call = parse_call_registers(text);
-  if (!call) {
-    return {.is_pending = text == kRunningCallText};
+  if (text == kRunningCallText) {
+    return std::nullopt;
   }
-  const std::vector<Submission> reads = list_reads(thread_id, *call);
-  if (reads.size() == 1 && list_mapped_parts(thread_id, reads.front()).empty()) {
-    return {};
+  std::vector<MappedBuffer> parts;
+  const auto [number, arguments, is_worker] =
+      parse_call_registers(text).value_or(CallRegisters{.number = -1});
+  const bool is_vectored = number == SYS_readv || number == SYS_preadv || number == SYS_preadv2;
+  if ((!is_vectored && number != SYS_read && number != SYS_pread64) ||
+      read_descriptor_field(thread_id, arguments[0], "ino:") != source_id) {
+    return parts;
   }
-  std::optional<ReadBuffers> buffers;
-  for (const Submission& read : reads) {
-    const std::optional<uint64_t> offset =
-        find_data_offset(thread_id, read, source_id, range.begin);
-    if (!offset) {
-      continue;
+  // The offset of the descriptor advances only at the end of the call.
+  const bool has_offset = number != SYS_read && number != SYS_readv && arguments[3] != UINT64_MAX;
+  const std::optional<uint64_t> call_offset =
+      has_offset ? arguments[3] : read_descriptor_field(thread_id, arguments[0], "pos:");
+  if (!call_offset) {
+    return parts;
+  }
+  uint64_t offset = *call_offset;
+  for (const ByteRange& buffer : list_buffers(thread_id, arguments[1], arguments[2], is_vectored)) {
+    const auto get_source_offset = [&](uint64_t address) {
+      return offset + (std::clamp(address, buffer.begin, buffer.end) - buffer.begin);
+    };
+    for (const MemoryMapping& mapping : list_shared_writable_mappings(thread_id, buffer)) {
+      const uint64_t begin = std::max(range.begin, get_source_offset(mapping.addresses.begin));
+      const uint64_t end = std::min(range.end, get_source_offset(mapping.addresses.end));
+      if (begin < end && (mapping.device_number == device_number ||
+                          is_in_mount_table(getpid(), mapping.device_number) ||
+                          is_in_mount_table(thread_id, mapping.device_number))) {
+        const uint64_t address = buffer.begin + (begin - offset);
+        parts.push_back({mapping.device_number, mapping.inode_number,
+                         mapping.file_offset + (address - mapping.addresses.begin), address,
+                         begin - range.begin, end - begin});
+      }
     }
-    std::vector<MappedBuffer> parts = list_mapped_parts(thread_id, read);
-    crop_parts(parts, {*offset, *offset + (range.end - range.begin)});
-    if (!buffers) {
-      buffers = ReadBuffers{.parts = std::move(parts)};
-    } else if (buffers->parts != parts) {
-      buffers->is_ambiguous = true;
-      std::ranges::copy(parts, std::back_inserter(buffers->parts));
-    }
+    offset += buffer.end - buffer.begin;
   }
-  return buffers.value_or(ReadBuffers{});
+  return parts;
 }
 
 // The copy pins each page too, so only a later read shows whether the file has kept it.

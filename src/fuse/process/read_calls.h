@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -25,15 +26,13 @@ struct MappedBuffer {
   friend bool operator==(const MappedBuffer&, const MappedBuffer&) = default;
 };
 
-struct ReadBuffers {
-  bool is_pending = false;    // The thread is not asleep, so the kernel does not show its call.
-  bool is_ambiguous = false;  // Several submissions match, and `parts` has those of all of them.
-  std::vector<MappedBuffer> parts;
-};
-
-// Finds the parts that receive `range` of the file `source_id`, for whose READ the thread waits.
-[[nodiscard]] ReadBuffers find_mapped_buffers(pid_t thread_id, InodeId source_id,
-                                              const ByteRange& range);
+// Returns the parts that receive `range` of the file `source_id` on the mount `device_number`, if
+// the thread sleeps in a synchronous read of that file. Returns nothing if the thread is not
+// asleep.
+[[nodiscard]] std::optional<std::vector<MappedBuffer>> find_mapped_buffers(pid_t thread_id,
+                                                                           dev_t device_number,
+                                                                           InodeId source_id,
+                                                                           const ByteRange& range);
 
 // Copies `data` to a mapping of the thread, until the file's current pages have it.
 Result<void> copy_to_mapping(pid_t thread_id, uint64_t address, std::string_view data);
