@@ -16,8 +16,7 @@ from pathlib import Path
 
 import pytest
 from harness import TIMEOUT_SECONDS, is_process_stopped, wait_until
-from posix_support import add_mount, expect_errno, needs_root
-from test_callers import mount_in_pid_namespace
+from posix_support import add_mount, expect_errno, get_mount_status, needs_root
 
 PAGE_BYTES = mmap.PAGESIZE
 LIBC = ctypes.CDLL(None, use_errno=True)
@@ -28,8 +27,7 @@ needs_x86_64 = pytest.mark.skipif(os.uname().machine != "x86_64", reason="uses c
 
 
 @contextmanager
-def pause_node(cluster, name):
-    pid = cluster.get_pid(name)
+def pause_process(pid):
     os.kill(pid, signal.SIGSTOP)
     try:
         wait_until(lambda: is_process_stopped(pid))
@@ -38,8 +36,16 @@ def pause_node(cluster, name):
         os.kill(pid, signal.SIGCONT)
 
 
+def pause_node(cluster, name):
+    return pause_process(cluster.get_pid(name))
+
+
+def is_waiting_for_request(thread_id):
+    return Path(f"/proc/{thread_id}/wchan").read_text() == "request_wait_answer"
+
+
 def wait_for_request(thread_id):
-    wait_until(lambda: Path(f"/proc/{thread_id}/wchan").read_text() == "request_wait_answer")
+    wait_until(lambda: is_waiting_for_request(thread_id))
 
 
 def submit_transfer(opcode, descriptor, buffer, offset, flags=0):
@@ -63,60 +69,146 @@ def submit_write(file, data, offset, flags):
 
 
 @pytest.fixture
-def outdated_file(directories):
-    """A descriptor on mount 0 whose kernel has a size of 2. The file contains "..--"."""
-    (directories[0] / "file").write_bytes(b"..")
-    with open(os.open(directories[0] / "file", os.O_WRONLY), "wb", buffering=0) as file:
-        (directories[1] / "file").write_bytes(b"..--")
-        yield file
+def untracing_directory(shared_cluster, directories, tmp_path):
+    """The same directory on a mount whose daemon may not trace this process."""
+    prefix = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"]
+    with add_mount(shared_cluster, tmp_path, f"subdir={directories[0].name}", prefix) as mount:
+        yield mount
+
+
+def run_at_outdated_size(directory, remote_directory, function, flags=os.O_WRONLY):
+    """Starts `function` on a file of 2 bytes. The daemon serves it after an append of "--"."""
+    (directory / "file").write_bytes(b"..")
+    with (
+        open(os.open(directory / "file", flags), "wb", buffering=0) as file,
+        open(remote_directory / "file", "r+b", buffering=0) as remote_file,
+        ThreadPoolExecutor(1) as executor,
+        ThreadPoolExecutor(1) as remote_executor,
+    ):
+        thread_id = executor.submit(threading.get_native_id).result()
+        remote_thread_id = remote_executor.submit(threading.get_native_id).result()
+        daemon_pid = get_mount_status(directory)["daemon_pid"]
+        remote_file.write(b"..")
+        with pause_process(daemon_pid):
+            call = executor.submit(function, file)
+            wait_for_request(thread_id)
+            append = remote_executor.submit(remote_file.write, b"--")
+            wait_until(lambda: append.done() or is_waiting_for_request(remote_thread_id))
+            os.statvfs(remote_directory)  # This request follows the WRITE.
+        assert append.result() == 2
+        call.result()
+    return (remote_directory / "file").read_bytes()
 
 
 @needs_x86_64
 @pytest.mark.parametrize(("flags", "expected"), [(0, b"..A-"), (os.RWF_APPEND, b"..--A")])
-def test_asynchronous_write_at_an_outdated_size_follows_its_flag(
-    directories, outdated_file, flags, expected
-):
-    submit_write(outdated_file, b"A", 2, flags)
-    assert (directories[1] / "file").read_bytes() == expected
+def test_asynchronous_write_at_an_outdated_size_follows_its_flag(directories, flags, expected):
+    content = run_at_outdated_size(*directories, lambda file: submit_write(file, b"A", 2, flags))
+    assert content == expected
 
 
 @needs_x86_64
-def test_asynchronous_append_with_an_unknown_flag_fails_once(directories, outdated_file):
+def test_asynchronous_append_with_an_unknown_flag_fails_once(directories):
     record = b"A" * (9 << 20)  # The daemon compares no buffer of this size.
-    with expect_errno(errno.ESTALE):
-        submit_write(outdated_file, record, 0, os.RWF_APPEND)
-    submit_write(outdated_file, record, 0, os.RWF_APPEND)
-    assert (directories[1] / "file").read_bytes().removesuffix(record) == b"..--"
+
+    def append_twice(file):
+        with expect_errno(errno.ESTALE):
+            submit_write(file, record, 0, os.RWF_APPEND)
+        submit_write(file, record, 0, os.RWF_APPEND)
+
+    assert run_at_outdated_size(*directories, append_twice).removesuffix(record) == b"..--"
+
+
+@needs_x86_64
+def test_failed_asynchronous_write_removes_no_concurrent_append(directories):
+    def write_invalid_buffer(file):
+        with expect_errno(errno.EFAULT):
+            submit_transfer(IOCB_CMD_PWRITE, file.fileno(), (ctypes.c_char * 1).from_address(8), 2)
+
+    flags = os.O_WRONLY | os.O_DIRECT
+    assert run_at_outdated_size(*directories, write_invalid_buffer, flags) == b"..--"
 
 
 @needs_root
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 10: the caller is hidden")
-def test_append_flag_of_a_hidden_caller_overwrites_nothing(shared_cluster, directories, tmp_path):
-    (directories[1] / "file").write_bytes(b"..")
-    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount"):
-        path = tmp_path / "mount" / directories[1].name / "file"
-        with open(os.open(path, os.O_WRONLY), "wb", buffering=0) as file:
-            (directories[1] / "file").write_bytes(b"..--")
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR])
+def test_append_flag_of_a_hidden_caller_overwrites_nothing(directories, untracing_directory, flags):
+    def append_twice(file):
+        with expect_errno(errno.ESTALE):
             os.pwritev(file.fileno(), [b"A"], 0, os.RWF_APPEND)
-    assert (directories[1] / "file").read_bytes() == b"..--A"
+        os.pwritev(file.fileno(), [b"A"], 0, os.RWF_APPEND)
+
+    content = run_at_outdated_size(untracing_directory, directories[1], append_twice, flags)
+    assert content == b"..--A"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 65: the call has no lock")
-def test_offset_after_an_append_is_the_end_of_its_record(outdated_file):
-    os.pwritev(outdated_file.fileno(), [b"A"], -1, os.RWF_APPEND)
-    assert outdated_file.tell() == 5
+@needs_root
+def test_hidden_caller_writes_at_other_offsets_beside_an_append(directories, untracing_directory):
+    def write_bytes(file):
+        for offset in (1, 3):
+            os.pwrite(file.fileno(), b"A", offset)
+
+    assert run_at_outdated_size(untracing_directory, directories[1], write_bytes) == b".A-A"
 
 
-def test_append_through_a_read_write_descriptor_succeeds_beside_a_reader(
-    directories, outdated_file
+fails_beside_an_append = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="bug 65: another mount appends during the call"
+)
+
+
+@pytest.mark.parametrize("append_count", [pytest.param(1, marks=fails_beside_an_append), 2])
+def test_offset_after_an_append_is_the_end_of_its_record(directories, append_count):
+    def append_records(file):
+        for _ in range(append_count):
+            file.write(b"A")
+        assert file.tell() == 4 + append_count
+
+    run_at_outdated_size(*directories, append_records, os.O_WRONLY | os.O_APPEND)
+
+
+def append_after_fcntl(file):
+    fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
+    assert LIBC.write(file.fileno(), b"A", 1) == 1  # Python would repeat it after EINTR.
+
+
+def test_append_through_a_read_write_descriptor_succeeds_beside_a_reader(directories):
+    (directories[0] / "file").touch()
+    with open(directories[0] / "file", "rb"):
+        assert run_at_outdated_size(*directories, append_after_fcntl, os.O_RDWR) == b"..--A"
+
+
+STORE_FIRST_BYTE = """
+import mmap, os, select, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 1)
+print(flush=True)
+while not select.select([0], [], [], 0)[0]:
+    mapping[:] = b"."
+"""
+
+
+@needs_root
+def test_store_saves_no_cached_append_of_a_hidden_caller_at_an_old_offset(
+    directories, untracing_directory
 ):
-    with open(directories[0] / "file", "r+b", buffering=0) as file:
-        fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
-        with mmap.mmap(file.fileno(), 2) as mapping:
-            assert mapping[:] == b".."
-            (directories[1] / "file").write_bytes(b"..--++")
-            assert LIBC.write(file.fileno(), b"A", 1) == 1  # Python would repeat it after EINTR.
-    assert (directories[1] / "file").read_bytes() == b"..--++A"
+    def append_records(path, flags, prefix):
+        with open(os.open(path, flags), "wb", buffering=0) as file:
+            fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
+            for index in range(8):
+                barrier.wait(TIMEOUT_SECONDS)
+                file.write(b"%s%d " % (prefix, index))
+
+    path, barrier = untracing_directory / "file", threading.Barrier(2)
+    path.write_bytes(b". ")
+    command = [sys.executable, "-Ic", STORE_FIRST_BYTE, path]
+    with (
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as storer,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        storer.stdout.readline()
+        remote = executor.submit(append_records, directories[1] / "file", os.O_WRONLY, b"r")
+        append_records(path, os.O_RDWR, b"l")
+        remote.result()
+    expected = [b"."] + [b"%s%d" % (prefix, index) for prefix in (b"l", b"r") for index in range(8)]
+    assert sorted((directories[1] / "file").read_bytes().split()) == expected
 
 
 def read_by_vectors(descriptor, buffer):
@@ -128,29 +220,21 @@ def read_by_submission(descriptor, buffer):
     submit_transfer(IOCB_CMD_PREAD, descriptor, buffer, 1)
 
 
-@pytest.mark.parametrize("has_other_mount", [False, True])
-@pytest.mark.parametrize(
-    "read_data", [read_by_vectors, pytest.param(read_by_submission, marks=needs_x86_64)]
-)
-def test_direct_read_into_a_mapping_survives_the_drop_of_its_pages(
-    shared_cluster, directories, tmp_path, read_data, has_other_mount
-):
+def check_read_into_dropped_pages(cluster, source_directory, directories, read_data):
     data = os.urandom(2 * PAGE_BYTES)
     (directories[0] / "target").write_bytes(b"." * (len(data) + 2))
-    with ExitStack() as stack:
-        source_directory = directories[0]
-        if has_other_mount:
-            option = f"subdir={directories[0].name}"
-            source_directory = stack.enter_context(add_mount(shared_cluster, tmp_path, option))
-        source = stack.enter_context(open(source_directory / "source", "a+b"))
+    with (
+        open(source_directory / "source", "a+b") as source,
+        open(directories[0] / "target", "r+b") as target,
+        mmap.mmap(target.fileno(), 0) as mapping,
+        ThreadPoolExecutor(1) as executor,
+    ):
         source.truncate(1 + len(data))
-        target = stack.enter_context(open(directories[0] / "target", "r+b"))
-        mapping = stack.enter_context(mmap.mmap(target.fileno(), 0))
-        assert set(mapping[:]) == set(b".")
-        executor = stack.enter_context(ThreadPoolExecutor(1))
         reader_id = executor.submit(threading.get_native_id).result()
-        (directories[1] / "source").write_bytes(b"-" + data)
-        with pause_node(shared_cluster, "mount-1"):
+        with open(directories[1] / "source", "r+b") as remote_source:
+            remote_source.write(b"-" + data)
+        assert set(mapping[:]) == set(b".")
+        with pause_node(cluster, "mount-1"):
             buffer_type = ctypes.c_char * len(data)
             read = executor.submit(
                 lambda: read_data(source.fileno(), buffer_type.from_buffer(mapping, 2))
@@ -159,6 +243,40 @@ def test_direct_read_into_a_mapping_survives_the_drop_of_its_pages(
             os.lseek(target.fileno(), 0, os.SEEK_DATA)  # Writes back and drops the pages.
         read.result()
     assert (directories[1] / "target").read_bytes() == b".." + data
+
+
+fails_asynchronously = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="bug 11: the read is asynchronous"
+)
+
+
+@pytest.mark.parametrize(
+    ("read_data", "has_other_mount"),
+    [
+        (read_by_vectors, False),
+        (read_by_vectors, True),
+        pytest.param(read_by_submission, False, marks=[needs_x86_64, fails_asynchronously]),
+    ],
+)
+def test_direct_read_into_a_mapping_survives_the_drop_of_its_pages(
+    shared_cluster, directories, tmp_path, read_data, has_other_mount
+):
+    with ExitStack() as stack:
+        source_directory = directories[0]
+        if has_other_mount:
+            option = f"subdir={directories[0].name}"
+            source_directory = stack.enter_context(add_mount(shared_cluster, tmp_path, option))
+        check_read_into_dropped_pages(shared_cluster, source_directory, directories, read_data)
+
+
+@needs_root
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 11: the reader is hidden")
+def test_direct_read_of_a_hidden_caller_survives_the_drop_of_its_pages(
+    shared_cluster, directories, untracing_directory
+):
+    check_read_into_dropped_pages(
+        shared_cluster, untracing_directory, [untracing_directory, directories[1]], read_by_vectors
+    )
 
 
 # The fault in the buffer of the second write lies between its GETXATTR and its WRITE.
@@ -171,16 +289,14 @@ os.read(0, 1)
 os.pwrite(1, buffer, 0)
 """
 
-
-def load_page(mapping):
-    """Other threads run while the load waits for the daemon."""
-    content = ctypes.create_string_buffer(PAGE_BYTES)
-    LIBC.memcpy(content, (ctypes.c_char * PAGE_BYTES).from_buffer(mapping), PAGE_BYTES)
-    return content.raw
+fails_before_close = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="bug 25: the load precedes the writer's close"
+)
 
 
+@pytest.mark.parametrize("has_writer_exited", [True, pytest.param(False, marks=fails_before_close)])
 def test_mapping_matches_the_file_after_a_write_was_killed_without_a_request(
-    shared_cluster, directories
+    shared_cluster, directories, has_writer_exited
 ):
     (directories[0] / "file").write_bytes(b"." * PAGE_BYTES)
     (directories[1] / "buffer").write_bytes(b"w")
@@ -193,9 +309,7 @@ def test_mapping_matches_the_file_after_a_write_was_killed_without_a_request(
             stdout=file,
             stderr=subprocess.PIPE,
         ) as writer,
-        ThreadPoolExecutor(1) as executor,
     ):
-        loader_state = Path(f"/proc/{executor.submit(threading.get_native_id).result()}/wchan")
         writer.stderr.read(1)
         assert mapping[:1] == b"."
         with ExitStack() as stack:
@@ -206,10 +320,10 @@ def test_mapping_matches_the_file_after_a_write_was_killed_without_a_request(
             wait_for_request(writer.pid)
             writer.kill()
             wait_until(lambda: "VmSize" not in Path(f"/proc/{writer.pid}/status").read_text())
-            load = executor.submit(load_page, mapping)
-            wait_until(lambda: load.done() or "folio" in loader_state.read_text())
+            early_content = mapping[:]
         writer.wait(TIMEOUT_SECONDS)
-        assert load.result() == mapping[:] == (directories[1] / "file").read_bytes()
+        content = mapping[:] if has_writer_exited else early_content
+        assert content == (directories[1] / "file").read_bytes()
         mapping[1:2] = b"s"
         assert os.pread(file.fileno(), 1, 1) == b"s"
     assert (directories[1] / "file").read_bytes()[1:2] == b"s"

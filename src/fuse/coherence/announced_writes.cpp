@@ -85,7 +85,10 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
   // A drain waits only for a write that arrived before it, so a series of writes cannot starve it.
   // But it could wait for the lock of an unknown call, which it has passed only in its last phase.
   const bool may_overtake = request.thread_id == append_states_[inode_id].refused_thread_id;
-  if (std::ranges::any_of(drains_, [&](const Drain& drain) {
+  const auto own = announced_writes_.find(inode_id);
+  const bool is_awaited =
+      own != announced_writes_.end() && own->second.sequence == request.arrival_sequence;
+  if (!is_awaited && std::ranges::any_of(drains_, [&](const Drain& drain) {
         return drain.contains_inode(inode_id) &&
                (request.holds_inode_lock
                     ? drain.phase >= Drain::Phase::kPages ||
@@ -93,6 +96,10 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
                     : drain.phase == Drain::Phase::kWriteBacks);
       })) {
     return postpone_request(request, drain_waiters_);
+  }
+  if (is_awaited && (!reserved_ids_.contains(inode_id) || is_lease_ending())) {
+    end_announced_write(inode_id);
+    return poll_request(request);
   }
   if (const Activity* activity = find_activity(inode_id);
       is_lease_ending() || (activity != nullptr && activity->erased_page)) {
@@ -107,7 +114,7 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
   KernelInode& inode = *inodes_.find_inode(inode_id);
   const bool is_append = request.data_change == DataChange::kAppend;
   const bool may_have_readers =
-      request.needs_current_offset || inode.open_count != inode.mappable_count ||
+      request.needs_current_offset ||
       append_states_[inode_id].reader_thread_id.value_or(request.thread_id) != request.thread_id;
   if (const AppendState& state = append_states_[inode_id];
       is_append && would_resize(view) && state.raise_sequence == 0 && !state.has_size_waiter &&
@@ -134,6 +141,7 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
     return false;
   }
   if (request.may_be_misplaced) {
+    record_announcement(request, inode_id, view.get_size_bytes());  // A drain then admits fills.
     RETURN_IF_ERROR(exclude_readers(request, inode_id));
   }
   record_announcement(request, inode_id, view.get_size_bytes(), request.may_be_misplaced);
@@ -157,7 +165,7 @@ void Coherence::record_reader(const Request& request, InodeId inode_id) {
 // until it has returned. This drops the pages until the earlier reads request no more of them.
 Result<void> Coherence::exclude_readers(Request& request, InodeId inode_id) {
   constexpr uint8_t kMaxDropCount = 8;  // A mapping can request pages without end.
-  if (request.page_drop_count < kMaxDropCount && !is_draining(inode_id, Drain::Phase::kPages) &&
+  if (request.page_drop_count < kMaxDropCount &&
       has_held_request(
           inode_id, [](const Request& other) { return other.kind == RequestKind::kPageFill; })) {
     request.excludes_fills = false;
