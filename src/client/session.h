@@ -26,6 +26,7 @@
 #include "client/link/shard_requester.h"
 #include "client/link/usage_cache.h"
 #include "client/locks/deadlock_detector.h"
+#include "client/locks/interrupted_lock_calls.h"
 #include "client/locks/lock_table.h"
 #include "client/memory_governor.h"
 #include "client/prefetch/read_ahead.h"
@@ -103,6 +104,7 @@ struct Session {
   UsageCache usage;
   LockTable locks;
   DeadlockDetector deadlocks;
+  InterruptedLockCalls interrupted_lock_calls{context.runtime};
   SharingTracker sharing;
   SharedObjectSweeper sweeper;
   UnusedLeaseSweeper unused_leases;

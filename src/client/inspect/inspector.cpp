@@ -66,7 +66,7 @@ WaitReason get_wait_reason(const Session* session, const OperationState& state) 
   if (is_pending(state.space_request)) {
     return WaitReason::kSpace;
   }
-  return state.is_waiting_for_lock ? WaitReason::kLock : WaitReason::kOther;
+  return state.lock_call ? WaitReason::kLock : WaitReason::kOther;
 }
 
 // Follows the cached entries, which include those that are not committed yet.

@@ -56,7 +56,8 @@ void DeadlockDetector::start_round(LockWait& wait) {
 
 void DeadlockDetector::forward_probe(const LockWait& wait, proto::DeadlockProbe probe) {
   const FileLock& lock = wait.lock;
-  if (wait.is_deadlocked || (is_process_waiting_ && !is_process_waiting_(lock.owner_id))) {
+  if (wait.is_interrupted || wait.is_deadlocked ||
+      (is_process_waiting_ && !is_process_waiting_(lock.owner_id))) {
     return;
   }
   probe.set_path_hash(std::hash<std::string>()(

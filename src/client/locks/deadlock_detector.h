@@ -20,6 +20,7 @@ struct LockWait {
 
   Id wait_id;
   FileLock lock;
+  bool is_interrupted = false;  // See InterruptedLockCalls.
   bool is_deadlocked = false;
   WaitQueue waiters;          // For `is_deadlocked`.
   uint64_t round_number = 0;  // Of its latest probe.

@@ -65,12 +65,21 @@ Result<std::optional<FileLock>> LockTable::lock_range(const FileLock& lock, Lock
   return tl::unexpected(Error{kWouldBlock, {}});
 }
 
-WaitQueue& LockTable::get_wait_queue(const FileLock& lock, LockClaim* claim) {
+WaitQueue& LockTable::get_wait_queue(const FileLock& lock, LockClaim* claim, TimePoint start_time) {
   if (claim != nullptr) {
     return claim->waiters;
   }
-  LocalWaiter& waiter = files_.at(lock.target).local_waiters.emplace_back();
+  std::list<LocalWaiter>& waiters = files_.at(lock.target).local_waiters;
+  const auto previous =
+      std::find_if(waiters.rbegin(), waiters.rend(),
+                   [&](const LocalWaiter& other) { return other.start_time <= start_time; });
+  // An interrupted call has left its element behind.
+  const bool is_listed = previous != waiters.rend() && previous->start_time == start_time &&
+                         previous->lock.owner_id == lock.owner_id &&
+                         previous->lock.range == lock.range;
+  LocalWaiter& waiter = is_listed ? *previous : *waiters.emplace(previous.base());
   waiter.lock = lock;
+  waiter.start_time = start_time;
   return waiter.queue;
 }
 

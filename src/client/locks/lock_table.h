@@ -49,7 +49,8 @@ class LockTable {
 
   [[nodiscard]] bool has_target(const LockTarget& target) const { return files_.contains(target); }
   // Returns the queue in which an operation waits after lock_range has failed with kWouldBlock.
-  [[nodiscard]] WaitQueue& get_wait_queue(const FileLock& lock, LockClaim* claim);
+  [[nodiscard]] WaitQueue& get_wait_queue(const FileLock& lock, LockClaim* claim,
+                                          TimePoint start_time);
   [[nodiscard]] std::optional<FileLock> find_local_conflict(const FileLock& lock) const;
   // Returns the handle of each flock and fcntl lock.
   [[nodiscard]] std::vector<uint64_t> list_file_handles() const;
@@ -63,6 +64,7 @@ class LockTable {
   // An operation that waits for an unlock on this client, or behind the claim of another operation.
   struct LocalWaiter {
     FileLock lock;
+    TimePoint start_time;
     WaitQueue queue;
   };
   struct File {

@@ -9,30 +9,30 @@ Result<std::optional<FileLock>> OperationAttempt::lock_range(const FileLock& loc
     // The shard may require a lease on the file. A reference keeps this one.
     RETURN_IF_ERROR(get_access(lock.target.inode_id));
   }
-  if (!state_.is_waiting_for_lock) {
-    state_.lock_start_time = session_->context.runtime.get_time();
+  if (!state_.lock_call) {
+    state_.lock_call = session_->interrupted_lock_calls.start_call(lock, action);
   }
-  auto conflict = session_->locks.lock_range(lock, action, state_.lock_claim);
-  state_.is_waiting_for_lock = !conflict && conflict.error().code == kWouldBlock;
-  if (!state_.is_waiting_for_lock) {
-    state_.lock_wait.reset();
+  LockCall& call = *state_.lock_call;
+  auto conflict = session_->locks.lock_range(lock, action, call.claim);
+  if (conflict || conflict.error().code != kWouldBlock) {
+    state_.lock_call.reset();
     return conflict;
   }
-  if (state_.lock_claim) {
-    state_.lock_claim->start_time = state_.lock_start_time;
+  if (call.claim) {
+    call.claim->start_time = call.start_time;
   }
   if (action == LockAction::kWait && lock.target.family == proto::LOCK_FAMILY_FCNTL) {
-    if (!state_.lock_wait) {
-      state_.lock_wait = session_->deadlocks.add_wait(lock);
+    if (!call.wait) {
+      call.wait = session_->deadlocks.add_wait(lock);
     }
-    if (state_.lock_wait->is_deadlocked) {
+    if (call.wait->is_deadlocked) {
       return make_error(std::errc::resource_deadlock_would_occur,
                         "owner_id={} would wait for itself on inode_id={}", lock.owner_id,
                         lock.target.inode_id);
     }
-    wait_queues_.push_back(&state_.lock_wait->waiters);
+    wait_queues_.push_back(&call.wait->waiters);
   }
-  return wait_in_queue(session_->locks.get_wait_queue(lock, state_.lock_claim.get()));
+  return wait_in_queue(session_->locks.get_wait_queue(lock, call.claim.get(), call.start_time));
 }
 
 }  // namespace epochfs::client

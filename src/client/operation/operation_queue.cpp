@@ -33,6 +33,10 @@ bool OperationQueue::cancel_operation(Client::OperationId operation_id) {
     return false;
   }
   end_wait(operation_id, element->second);
+  if (std::optional<LockCall>& call = element->second.state.lock_call;
+      call && gate_.session != nullptr) {
+    gate_.session->interrupted_lock_calls.add_call(*std::move(call));
+  }
   operations_.erase(element);
   update_miss_duration();
   return true;

@@ -7,8 +7,7 @@
 
 #include "client/lease/lease_needs.h"
 #include "client/link/shard_requester.h"
-#include "client/locks/deadlock_detector.h"
-#include "client/locks/lock_table.h"
+#include "client/locks/interrupted_lock_calls.h"
 #include "client/operation/mutation_replay.h"
 
 namespace epochfs::client {
@@ -39,10 +38,7 @@ struct OperationState {
   SharedOutcome usage_request;
   std::vector<SharedOutcome> update_requests;
   std::optional<Sequence> save_sequence;
-  std::shared_ptr<LockClaim> lock_claim;
-  std::shared_ptr<LockWait> lock_wait;
-  TimePoint lock_start_time;
-  bool is_waiting_for_lock = false;
+  std::optional<LockCall> lock_call;       // While it waits.
   std::unique_ptr<MutationReplay> replay;  // Set once a pending mutation is applied.
 
   [[nodiscard]] bool has_missed() const { return !requests.empty() || !block_requests.empty(); }
