@@ -306,7 +306,8 @@ class Coherence final : public client::UpperCache {
     std::string registers;
     TimePoint expiry_time;
     uint32_t repeat_count = 0;
-    bool is_absent = false;  // At the last GETATTR of the parent by that thread.
+    bool is_absent = false;         // At the last GETATTR of the parent by that thread.
+    std::weak_ptr<Request> waiter;  // That GETATTR. The entry does not expire while it waits.
   };
 
   // The first step of a recall, during which the client still uses its leases.
@@ -522,6 +523,8 @@ class Coherence final : public client::UpperCache {
                                    InodeId parent_id);
   [[nodiscard]] bool was_absent_during_call(const SystemCall& call, InodeId parent_id,
                                             std::string_view name) const;
+  void add_moved_entry(InodeId parent_id, std::string_view name, const SystemCall& call);
+  void watch_blocked_lookup(Request& request, InodeId parent_id, std::string_view name);
   [[nodiscard]] bool has_moved_entry(InodeId parent_id) const;
   void move_directory(InodeId parent_id, InodeId directory_id);
   void prepare_restart(InodeId parent_id, const SystemCall& call);

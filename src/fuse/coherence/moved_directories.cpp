@@ -115,13 +115,18 @@ Result<EntryReply> Coherence::make_moved_entry(Request& request, InodeId parent_
     prepare_restart(parent_id, call);
   }
   if (is_known && !is_placeholder_usable) {
-    const TimePoint now = runtime_.get_time();
-    std::erase_if(moved_entries_,
-                  [&](const auto& entry) { return entry.second.expiry_time <= now; });
-    moved_entries_[{parent_id, request.thread_id}] = {std::string(name), call.registers,
-                                                      now + kRestartTimeout};
+    add_moved_entry(parent_id, name, call);
   }
   return reply;
+}
+
+void Coherence::add_moved_entry(InodeId parent_id, std::string_view name, const SystemCall& call) {
+  const TimePoint now = runtime_.get_time();
+  std::erase_if(moved_entries_, [&](const auto& entry) {
+    return entry.second.expiry_time <= now && entry.second.waiter.expired();
+  });
+  moved_entries_[{parent_id, call.thread_id}] = {std::string(name), call.registers,
+                                                 now + kRestartTimeout};
 }
 
 // The permission check of the parent is the last request of the restart that holds no lock. It is
@@ -137,11 +142,13 @@ Result<void> Coherence::confirm_moved_entry(Request& request, client::Operation&
   MovedEntry& moved = entry->second;
   moved.is_absent = false;
   if (call.kind != SystemCallKind::kPathWalk || call.registers != moved.registers ||
-      moved.expiry_time <= runtime_.get_time() || moved.repeat_count == kMaxRepeatCount) {
+      (moved.expiry_time <= runtime_.get_time() && moved.waiter.lock().get() != &request) ||
+      moved.repeat_count == kMaxRepeatCount) {
     return {};
   }
   const Result<client::InodeView> child = operation.look_up_entry(parent_id, moved.name);
   if (!child && child.error().code == client::kWouldBlock) {
+    moved.waiter = request.weak_from_this();
     return tl::unexpected(child.error());
   }
   if (child && may_move_dentry(child->inode_id, parent_id)) {
