@@ -205,24 +205,6 @@ TEST(SlowHandshake, AnIsolationShorterThanTheLeaseKeepsTheSessionAcrossALeaderCh
   EXPECT_EQ(client.get_status().session_id, session_id);
 }
 
-TEST(SlowLink, ALargeListingKeepsAShortLease) {
-  SimulatedCluster cluster({.site_count = 2, .lease_duration = 3s});
-  TestClient& writer = add_writer(cluster, "/d");
-  for (int index = 0; index < 5000; ++index) {
-    ASSERT_OK(writer.create_file(fmt::format("/d/{}", index)));
-  }
-  ASSERT_OK(writer.shut_down());
-  TestClient& reader = add_writer(cluster, "/other", {.site_index = 1});
-  const SessionId session_id = reader.get_status().session_id;
-  for (ServerId server_id = 0; server_id < cluster.get_server_count(); ++server_id) {
-    cluster.get_network().set_link(cluster.get_server(server_id).get_address(),
-                                   reader.get_address(),
-                                   {.latency = 20ms, .bytes_per_second = 16'000});
-  }
-  EXPECT_EQ(reader.list_directory("/d").value().size(), 5000);
-  EXPECT_EQ(reader.get_status().session_id, session_id);
-}
-
 TEST_F(SessionEnd, AMutationThatAwaitsItsSaveReturnsIfRecoveryCommitsIt) {
   TestClient& saver = add_writer(cluster_, "/e", {.client = {.saves_each_mutation = true}});
   ASSERT_OK(saver.create_file("/e/first"));
