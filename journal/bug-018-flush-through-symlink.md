@@ -19,17 +19,21 @@ Commands resolved no link inside an epochfs mount, so that a blocked mount could
 
 `flush`, `fsck` and `recover` let the kernel resolve the path, or its longest existing prefix, and select
 the mount by device number. `status` and `stats` must neither wait nor recall, so the daemon resolves the
-links that it has cached for them. `recover` does the same if a discard fails the lookup.
+links that it has cached for them. `recover` does the same if a discard fails the lookup. For other links, the
+shard adds the committed target to its path report, which takes no lease.
 
 ## What remains
 
-`status` and `stats` of a link that the mount has not cached describe the mount that holds the link.
+The servers resolve no names for a restricted credential without a path check, which can wait for a recall. With
+such a credential, or without a connection, `status` and `stats` of a link that the mount has not cached
+describe the mount that holds the link. Neither command saves anything.
 
 ## Tests
 
 `tests/reproducers/operator/flush_follows_no_symlink_to_other_mount.py` passes (one run).
 `test_commands_follow_symlinks_to_another_mount` in `tests/cluster/test_control_commands.py` fails on
-0.2.0 and passes now.
+0.2.0 and passes now. `test_status_follows_a_symlink_that_the_mount_has_not_cached` failed before the path
+report had the target.
 
 ## Cost
 

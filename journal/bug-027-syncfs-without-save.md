@@ -24,6 +24,10 @@ as a WRITE, whose reply waits for a save.
 The page is dirtied again before the save starts. So a caller either finds it dirty and writes it, or
 waits for a write whose save has not started. Neither ext4 nor e2fsprogs is needed any more.
 
+A mount without root has no block device, so neither call reaches it. It now saves each mutation before it
+returns (`sync=always`), which leaves those calls nothing to save. `cluster up` had passed `sync=ignore` for
+such a user.
+
 ## Failed attempts and rejected options
 
 The first version used a device of one sector, and dirtied it on every request. The partial write read
@@ -34,9 +38,11 @@ A permanently dirty inode needs the write-back cache, and a dirty page of a file
 
 ## What remains
 
-A mount without root has no block device, so neither call reaches it. It mounts only with an explicit
-`sync=ignore`, which `cluster up` passes for such a user.
-`tests/cluster/test_mount_shutdown.py` has an expected failure for it.
+Without root, both calls start the write-back of mapped stores, but return before its save. `msync` and `fsync`
+save them. The daemon cannot delay the calls: `fuse_sync_fs` returns before `fuse_sync_fs_writes` unless
+`fc->sync_fs` is set (`fs/fuse/inode.c`), no flag of INIT sets that, and the write-back of a page ends once
+it is copied. On Linux 7.3, `syncfs` likewise returned on an isolated mount:
+`test_syncfs_without_root_waits_for_the_save_of_a_mapped_store` is an expected failure.
 
 ## Tests
 
@@ -45,7 +51,13 @@ A mount without root has no block device, so neither call reaches it. It mounts 
 `fsync` on the device, because Linux 7.3 would also send SYNCFS. Linux 6.1 was checked only by reading
 `fs/sync.c` and `fs/fuse`; it was not run.
 
+`test_syncfs_saves_with_the_sync_mode_that_needs_no_root` replaces an expected failure, and passes. It selects
+the mode by its option, as root.
+
 ## Cost
+
+Without root, each change takes a round trip to the edges, or to the servers in an office without edges.
+`sync=ignore` restores the previous speed.
 
 With the relay, the kernel's periodic write-back causes a save at intervals of up to about 30 s. Without
 edges that ends the folding of epochs early. `syncfs` then cannot be killed; see [bug

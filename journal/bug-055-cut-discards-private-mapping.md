@@ -1,6 +1,6 @@
 # Bug 55: a long cut discards a private mapping
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -15,7 +15,7 @@ Nothing wrote the pages back before the lease lapsed.
 ## Fix
 
 When a third of the lease period remains, each reserved file is drained. New fills and cached writes then
-wait for the renewal.
+wait for the renewal. [Bug 328](bug-328-cut-discards-large-mapping.md) removed the limits on that write-back.
 
 ## Tests
 
@@ -24,7 +24,3 @@ wait for the renewal.
 ## Cost
 
 Users of `O_RDWR` files pause that much earlier. Without edges, `close` now also reports the discard.
-
-## What remains
-
-The write-back stops at the limit of the backlog: [bug 328](bug-328-cut-discards-large-mapping.md).

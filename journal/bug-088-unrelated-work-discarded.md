@@ -1,6 +1,6 @@
 # Bug 88: a lost lock or a cut affects unrelated processes
 
-Status: open.
+Status: partly fixed.
 
 ## Found by
 
@@ -9,21 +9,39 @@ An audit of this journal (by a model).
 ## Symptom
 
 After one process loses a lock, others that map a file which it has open for writing get `SIGBUS`. A cut
-beside a contended mapping discards the unsaved epochs after its write-back.
+beside a contended mapping discarded the unsaved work of other processes.
 
 ## Cause
 
-All processes share the pages of a file. FUSE reports neither `mmap` nor a store to a cached page, so the
-holder of the lost lock could store to any page that another process has loaded. A write-back has no caller to
-hold back, so later mutations may depend on it.
+All processes share the pages of a file. FUSE reports neither `mmap` nor a store to a cached page
+(`fuse_file_mmap` and `fuse_page_mkwrite` in `fs/fuse/file.c`), so the holder of the lost lock could store to
+any page that another process has loaded. A write-back has no caller to hold back, so later mutations may
+depend on it.
 
 ## Fix
 
-None. Serving the page to the other process would let the holder write without its lock, which turns an
-explicit error into a silent one. [Process rules](process-rules.md) lists the attempts. Keeping the epochs
-after a lost write-back would break their order: the store may have erased a secret before a later `chmod`.
+A write-back that a cut could discard starts a new epoch. Until its commit, each other mutation returns only
+once it is saved. So no other call that has returned is discarded with it.
+
+## Failed attempts
+
+If only holders had the file open, a read-write `open` by another process revoked their kernel inode, and
+restarted with a new one. That process could then map the file. But an `O_PATH` descriptor of a third process
+gave `EIO` for good, and so did the holder's descriptor after it had closed its lock file. Both work today, so
+the change was undone. [Process rules](process-rules.md) lists earlier attempts.
+
+## What remains
+
+The `SIGBUS`: serving the page would let the holder write without its lock, which turns an explicit error into
+a silent one. Later write-backs of other mappings are also discarded with a lost one, and the mount needs
+`epochfs recover`.
 
 ## Tests
 
-`test_a_lost_lock_does_not_affect_the_mapping_of_another_process` in `tests/cluster/test_locks.py` is an
+`MappingCut.ALostWriteBackDiscardsNoOtherMutationThatHasReturned` fails with the fix disabled, and passes with
+it. `test_a_lost_lock_does_not_affect_the_mapping_of_another_process` in `tests/cluster/test_locks.py` is an
 expected failure.
+
+## Cost
+
+After such a write-back, the mutations of the mount wait for one round trip, or until the end of a cut.

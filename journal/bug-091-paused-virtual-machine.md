@@ -22,6 +22,11 @@ that was not paused, until a message arrives, and its kernel answers from its ow
 next renewal is due within 5 s. No save succeeds falsely, because the edges are fenced and the servers refuse
 the session.
 
+In Linux 6.1, `fuse_dentry_revalidate` and `fuse_update_get_attr` compare their timeouts with `get_jiffies_64`
+(`fs/fuse/dir.c`), and a load from a mapped page enters no kernel code. So the first call after the pause can
+complete before the daemon runs, and watching the wall clock would not help either. Only a round trip for each
+call and each load could.
+
 ## Tests
 
 `SessionEnd.AClientWhoseClockWasStoppedUsesNoExpiredLease` is an expected failure.

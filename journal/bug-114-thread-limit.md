@@ -27,7 +27,9 @@ a minute, and the process then exits with a message.
 
 None.
 
-## Limit
+## At the start
 
-RocksDB, Asio and the start of a mount create their threads themselves, so a limit at that moment
-still ends the process.
+RocksDB, Asio and the start of a mount create their threads themselves. A server and a mount were started under
+each limit from 1 to 33 tasks: each served once the limit was lifted, or exited with status 1. That message said
+only "Resource temporarily unavailable", and now names the limit.
+`test_a_mount_that_cannot_start_a_thread_names_the_cause` failed before, and passes.

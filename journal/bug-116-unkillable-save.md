@@ -17,6 +17,9 @@ Linux drops every signal to an exiting process (`prepare_signal` returns false f
 so neither an INTERRUPT nor `/proc` shows it. A wait for the write-back of a block device is
 uninterruptible.
 
+In Linux 6.1, that check precedes any change of the pending signals (`kernel/signal.c`), and `do_exit` closes the
+files before `exit_notify` (`kernel/exit.c`). So the state of the thread is the same with and without the signal.
+
 ## Failed attempts and rejected options
 
 Nothing was built. The daemon cannot tell a killed process from one that waits rightly, so it could only

@@ -23,6 +23,11 @@ Clones of the device failed earlier. Only a surviving process can abort the conn
 leaves its cgroup would evade the service manager and its limits, and would still die with a PID
 namespace, so it was not built. `umount -f` frees the callers.
 
+In Linux 6.1, `fuse_reverse_inval_entry` takes the lock of the directory uninterruptibly, within a `write` to the
+device (`fs/fuse/dir.c`). `fuse_dev_release` ends the queued requests only for the last device (`fs/fuse/dev.c`).
+Every other call of `fuse_abort_conn` needs a running process. The request timeout of later kernels would also
+abort a healthy mount whose calls wait for a cut office.
+
 ## Tests
 
 One case of `test_the_watchdog_aborts_a_connection_that_outlives_the_daemon` in

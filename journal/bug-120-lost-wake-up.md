@@ -1,6 +1,6 @@
 # Bug 120: a wake-up can be lost when an object cools
 
-Status: partly fixed.
+Status: fixed.
 
 ## Found by
 
@@ -19,13 +19,15 @@ If the hot period ended between the readings, a request awaited a cooling that n
 
 A request that awaits a cooling is evaluated again every 200 ms.
 
-## What remains
+## The slow operation
 
-The slow operation was not diagnosed. That commit merged renames on the shard, which has been removed.
+It was not diagnosed. That commit merged renames on the shard, which has been removed, and a seed replays only at
+its own commit. The simulator still fails any run with such an operation.
 
 ## Tests
 
-None fails without the change.
+`Cooling.ARequestIsAnsweredIfTheHotPeriodEndsBetweenAnyTwoReadingsOfTheClock` advances the clock at each of its
+readings in turn. It fails with the fix disabled, and passes with it.
 
 ## Cost
 

@@ -1,21 +1,20 @@
 # Bug 329: a long cut discards a small mapping beside a writer
 
-Status: open.
+Status: fixed.
 
-Found by an independent tester (a model).
+## Found by
+
+An independent tester (a model).
 
 ## Symptom
 
 The stores to a mapping of 64 KiB were discarded, with an error.
 
-## Cause
+## Cause and fix
 
-As in [bug 328](bug-328-cut-discards-large-mapping.md): another file's writes fill the backlog first.
+Another file's writes filled the backlog first. See [bug 328](bug-328-cut-discards-large-mapping.md), also for
+the cost.
 
 ## Tests
 
-`tests/reproducers/mount/cut_discards_small_mapping_beside_writer.py` is an expected failure.
-
-## What remains
-
-No fix was attempted.
+`tests/reproducers/mount/cut_discards_small_mapping_beside_writer.py` was an expected failure, and passes.
