@@ -16,7 +16,13 @@ No sweep lowered the lease of a file with reserved pages, because the kernel wou
 
 ## Fix
 
-Such a lease now loses its edge backing when others become shared, but stays exclusive.
+Such a lease now becomes shared like any other, once no page has been filled for 30 s. Its pages are written back
+and dropped, and the next fill takes an edge-backed lease again.
+
+## Failed attempts
+
+The first version kept the pages, and ended only the edge backing. By the code, a later store was then discarded in a
+cut if another office merely listed the file.
 
 ## Tests
 
@@ -25,5 +31,5 @@ passed with the fix (one run).
 
 ## Cost
 
-A later store to a cached page is saved in the datacenter. A cut discards it if another office uses the file
-meanwhile.
+A read-write mapping of another session's file that is only read must fault its pages in again every 30 s. For a
+file that the session created, that starts after 5 minutes without a mutation.

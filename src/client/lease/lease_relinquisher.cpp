@@ -197,9 +197,10 @@ void LeaseRelinquisher::downgrade_idle_leases() {
     }
   });
   const auto remove_kept_ranges = [&] {
-    // The kernel would have to drop the pages of a mapped file, even if it only reads them.
     for (const auto& [inode_id, reservation] : cache_.get_page_reservations()) {
-      idle_keys.assign_value(make_object_range(inode_id), false);
+      if (is_recently_used(reservation)) {
+        idle_keys.assign_value(make_object_range(inode_id), false);
+      }
     }
     for (const KeyRange& range : kept_ranges) {
       idle_keys.assign_value(range, false);
@@ -217,30 +218,8 @@ void LeaseRelinquisher::downgrade_idle_leases() {
     idle_keys.assign_value({{make_id(shard_id, 0), 0}, {make_id(shard_id + 1, 0) - 1, 0}}, true);
   }
   remove_kept_ranges();
-  std::vector<InodeId> reserved_ids;
-  for (const auto& [inode_id, reservation] : cache_.get_page_reservations()) {
-    const Key key{inode_id, kStatusPosition};
-    if (cache_.get_mode(key) == proto::LEASE_MODE_EDGE_BACKED &&
-        context_.runtime.get_time() - reservation.use_time >=
-            context_.options.exclusive_idle_timeout &&
-        std::ranges::none_of(kept_ranges,
-                             [&](const KeyRange& range) { return range.contains(key); })) {
-      reserved_ids.push_back(inode_id);
-    }
-  }
-  const Task on_reply = [this] { --unanswered_downgrade_count_; };
-  unanswered_downgrade_count_ = lower_to_shared(idle_keys, on_reply);
-  unanswered_downgrade_count_ += lower_to_exclusive(reserved_ids, on_reply);
-}
-
-size_t LeaseRelinquisher::lower_to_exclusive(const std::vector<InodeId>& file_ids,
-                                             const Task& on_reply) {
-  std::vector<proto::Lease> limits;
-  limits.reserve(file_ids.size());
-  for (const InodeId file_id : file_ids) {
-    limits.push_back(make_lease(make_object_range(file_id), proto::LEASE_MODE_EXCLUSIVE));
-  }
-  return send_limits(limits, on_reply);
+  unanswered_downgrade_count_ =
+      lower_to_shared(idle_keys, [this] { --unanswered_downgrade_count_; });
 }
 
 size_t LeaseRelinquisher::lower_to_shared(const RangeMap<bool>& keys, const Task& on_reply) {

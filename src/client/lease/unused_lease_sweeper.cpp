@@ -95,7 +95,6 @@ void UnusedLeaseSweeper::run_step() {
   }
   const std::deque<KeyRange>& own_ranges = allocator_.get_own_ranges();
   RangeMap<bool> unused_keys;
-  std::vector<InodeId> reserved_ids;
   for (uint64_t visit_count = 0; visit_count < kStepVisitCount && next_key_ < kAllKeys.end;
        ++visit_count) {
     const auto [run, mode] = cache_.get_leases().get_run(next_key_);
@@ -111,18 +110,10 @@ void UnusedLeaseSweeper::run_step() {
       cache_.visit_inodes(range, [&](const Inode& inode) {
         ++visit_count;
         // A mutation that waits for one lease must keep the others that it has acquired.
-        if (is_needed_(inode.inode_id)) {
-          return;
-        }
-        // The kernel would have to drop the pages of a mapped file, even if it only reads them.
-        if (inode.page_reservation == nullptr) {
+        if (!is_needed_(inode.inode_id) &&
+            (inode.page_reservation == nullptr ||
+             !relinquisher_.is_recently_used(*inode.page_reservation))) {
           add_unused_keys(inode, range, now, unused_keys);
-        } else if (const Key key{inode.inode_id, kStatusPosition};
-                   range.contains(key) && cache_.get_mode(key) == proto::LEASE_MODE_EDGE_BACKED &&
-                   inode.last_change_sequence <= idle_sequence_ &&
-                   now - inode.page_reservation->use_time >=
-                       context_.options.exclusive_idle_timeout) {
-          reserved_ids.push_back(inode.inode_id);
         }
       });
     }
@@ -135,9 +126,8 @@ void UnusedLeaseSweeper::run_step() {
     }
     ignores_demand_ = now - full_pass_time_ >= context_.options.exclusive_idle_timeout;
   }
-  const Task on_reply = [this] { --unanswered_request_count_; };
-  unanswered_request_count_ = relinquisher_.lower_to_shared(unused_keys, on_reply);
-  unanswered_request_count_ += relinquisher_.lower_to_exclusive(reserved_ids, on_reply);
+  unanswered_request_count_ =
+      relinquisher_.lower_to_shared(unused_keys, [this] { --unanswered_request_count_; });
 }
 
 void UnusedLeaseSweeper::add_unused_keys(const Inode& inode, const KeyRange& run, TimePoint now,
