@@ -83,7 +83,9 @@ void Coherence::hold_request(Request& request) {
     return;
   }
   ++held_request_count_;
-  hold_start_times_.emplace(request.arrival_sequence, poll_clock_);
+  if (request.file_handle == 0 && request.file_id == 0) {  // It may hold a directory's lock.
+    hold_start_times_.emplace(request.arrival_sequence, poll_clock_);
+  }
   track_request(request);
 }
 

@@ -51,7 +51,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
     return kind == RequestKind::kWriteBack || is_truncation;
   }
 
-  uint64_t file_handle = 0;     // Of a READ.
+  uint64_t file_handle = 0;     // Of a READ or a request for a file lock.
   pid_t thread_id = 0;          // 0 for a kernel thread and for a caller in another PID namespace.
   bool refuses_stores = false;  // No store to its pages may take effect.
   bool restarts_call =

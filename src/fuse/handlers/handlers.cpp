@@ -7,6 +7,7 @@
 #include "client/attribute_conversion.h"
 #include "fuse/handlers/path_rechecks.h"
 #include "fuse/transport/fuse_channel.h"
+#include "model/access_comparison.h"
 #include "model/credential_rights.h"
 #include "model/posix_acl.h"
 
@@ -26,6 +27,22 @@ bool must_strip_set_group_id(const FuseRequest& request, InodeId parent_id,
       get_adapter(request.handle).get_coherence().get_inodes().find_inode(parent_id);
   return request.caller.is_inspectable() || inode == nullptr || inode->access_sequence != 0 ||
          has_access_changed(request, parent_id, parent);
+}
+
+// Whether `access` grants `mask` to every caller that has passed the kernel's check.
+bool is_kernel_check_valid(const FuseRequest& request, InodeId inode_id,
+                           const proto::Access& access, uint32_t mask) {
+  const KernelInode* inode =
+      get_adapter(request.handle).get_coherence().get_inodes().find_inode(inode_id);
+  if (inode == nullptr || !inode->are_permissions_confirmed || inode->acl_hash != 0 ||
+      hash_acl(access) != 0 || inode->access_sequence >= request.arrival_sequence ||
+      inode->reported.user_id != access.user_id() ||
+      inode->reported.group_id != access.group_id()) {
+    return false;
+  }
+  proto::Access checked = access;
+  checked.set_mode(inode->reported.mode);
+  return !grants_to_more_users(checked, access, mask);
 }
 
 }  // namespace
@@ -55,14 +72,24 @@ Result<void> check_file_handle(const FuseRequest& request, uint64_t file_handle)
   return {};
 }
 
+Result<void> check_changed_access(const FuseRequest& request, InodeId inode_id,
+                                  const proto::Access& access, uint32_t mask) {
+  if (!has_access_changed(request, inode_id, access)) {
+    return {};
+  }
+  Result<void> result = request.caller.check_access(access, mask);
+  const bool is_unconfirmed = !result && result.error().code == std::errc{ESTALE};
+  return is_unconfirmed && is_kernel_check_valid(request, inode_id, access, mask) ? Result<void>()
+                                                                                  : result;
+}
+
 Result<void> recheck_access(const FuseRequest& request, client::Operation& operation,
                             InodeId inode_id, uint32_t mask) {
   if (!may_be_outdated(request, operation, inode_id)) {
     return {};
   }
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-  return has_access_changed(request, inode_id, *access) ? request.caller.check_access(*access, mask)
-                                                        : Result<void>();
+  return check_changed_access(request, inode_id, *access, mask);
 }
 
 Result<void> confirm_owner_rights(const FuseRequest& request, InodeId inode_id,

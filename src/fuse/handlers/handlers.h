@@ -30,7 +30,10 @@ void disable_open_requests(fuse_lowlevel_ops& operations);
                                       const proto::Access& access);
 // Precedes a mutation through `file_handle`; see FuseAdapter::find_open_file.
 [[nodiscard]] Result<void> check_file_handle(const FuseRequest& request, uint64_t file_handle);
-// Repeats the kernel's check of `mask`, which combines R_OK, W_OK and X_OK, if it may be outdated.
+// Repeats the kernel's check of `mask`, which combines R_OK, W_OK and X_OK, if `access` is new.
+[[nodiscard]] Result<void> check_changed_access(const FuseRequest& request, InodeId inode_id,
+                                                const proto::Access& access, uint32_t mask);
+// The same, if the request may be outdated.
 [[nodiscard]] Result<void> recheck_access(const FuseRequest& request, client::Operation& operation,
                                           InodeId inode_id, uint32_t mask);
 

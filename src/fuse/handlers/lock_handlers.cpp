@@ -91,6 +91,7 @@ void run_lock_request(fuse_req_t handle, const client::FileLock& lock, client::L
              std::chrono::steady_clock::now() >= start_time + kUninterruptedDuration;
     };
   }
+  lock_request->file_handle = lock.file_handle;
   adapter.get_runner().run_request(lock_request);
 }
 

@@ -231,9 +231,7 @@ Result<void> recheck_creation_path(FuseRequest& request, client::Operation& oper
 Result<void> recheck_open(FuseRequest& request, client::Operation& operation, InodeId inode_id,
                           uint32_t mask) {
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-  if (has_access_changed(request, inode_id, *access)) {
-    RETURN_IF_ERROR(request.caller.check_access(*access, mask));
-  }
+  RETURN_IF_ERROR(check_changed_access(request, inode_id, *access, mask));
   return recheck_ancestors(request, operation, find_object_ancestors(request, inode_id));
 }
 
