@@ -22,4 +22,5 @@ A read-only descriptor does not wait. For others, any signal ends the wait, and 
 
 ## Cost
 
-None since [bug 379](bug-379-lock-timeout-ignored-after-grant.md), whose fix deleted the wait.
+Without a signal, a writable descriptor still waits. That is the cost of a right offset under the lock.
+[Bug 379](bug-379-lock-timeout-ignored-after-grant.md) changed the effect of a signal.

@@ -1,6 +1,6 @@
 # Bug 379: a lock call ignores its timeout during a cut
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -15,8 +15,9 @@ After the grant, the call waited for the file's lease to confirm the size, and n
 
 ## Fix
 
-The wait is deleted. Since the fix of bug 52, an extension returns only after each kernel with the file open has
-the new size.
+Deleting the wait failed: it caused bugs 502 and 503. After 500 ms, a handled signal now unlocks the range and
+gives `EINTR`. If the range already had a lock of this mount, an unlock might not restore it, so the call still
+waits.
 
 ## Tests
 
@@ -25,4 +26,4 @@ it. The scripts of bugs 65, 305 and 364 passed too.
 
 ## Cost
 
-None.
+A nonblocking lock call can give `EINTR` during that wait.

@@ -67,6 +67,40 @@ Result<void> check_no_deadlock(FuseRequest& request, const client::FileLock& loc
   return {};
 }
 
+bool is_range_unlocked(FuseAdapter& adapter, client::FileLock lock) {
+  lock.range.mode = proto::LOCK_MODE_EXCLUSIVE;
+  lock.owner_id = ~lock.owner_id;  // The caller's own locks conflict only with another owner.
+  return !adapter.get_client().find_local_conflict(lock);
+}
+
+// An append takes its offset from the kernel's size. Under a lock, that must include the changes of
+// the previous holder. A handled signal ends the wait only if an unlock undoes the call, which
+// `was_unlocked` means.
+Result<void> confirm_locked_size(FuseRequest& request, client::Operation& operation,
+                                 const client::FileLock& lock, bool was_unlocked) {
+  FuseAdapter& adapter = get_adapter(request.handle);
+  if (!adapter.may_have_changed_file(lock.file_handle)) {
+    return {};
+  }
+  if (!request.reply_to_signal) {
+    request.is_cancelled_by_any_signal = [was_unlocked,
+                                          start_time = std::chrono::steady_clock::now()] {
+      return was_unlocked &&
+             std::chrono::steady_clock::now() >= start_time + kUninterruptedDuration;
+    };
+    request.reply_to_signal = [&adapter, lock, was_unlocked, handle = request.handle] {
+      fuse_reply_err(handle, was_unlocked && adapter.get_client().unlock_range(lock) ? EINTR : 0);
+    };
+  }
+  const Result<void> result =
+      adapter.get_coherence().confirm_size(request, operation, lock.target.inode_id);
+  // The lock is already granted, so an error only ends the wait.
+  return !result &&
+                 (result.error().code == client::kWouldBlock || result.error().code == kPostponed)
+             ? result
+             : Result<void>();
+}
+
 void run_lock_request(fuse_req_t handle, const client::FileLock& lock, client::LockAction action) {
   FuseAdapter& adapter = get_adapter(handle);
   const FuseRequestPointer lock_request = adapter.make_request(
@@ -76,10 +110,13 @@ void run_lock_request(fuse_req_t handle, const client::FileLock& lock, client::L
         if (action == client::LockAction::kWait && lock.target.family == proto::LOCK_FAMILY_FCNTL) {
           RETURN_IF_ERROR(check_no_deadlock(request, lock));
         }
+        const bool was_unlocked = is_range_unlocked(adapter, lock);
         ASSIGN_OR_RETURN(const auto conflict, operation.lock_range(lock, action));
         if (action == client::LockAction::kTest) {
           reply_with_conflict(request.handle, conflict);
         } else {
+          RETURN_IF_ERROR(conflict ? Result<void>()
+                                   : confirm_locked_size(request, operation, lock, was_unlocked));
           fuse_reply_err(request.handle, conflict ? EAGAIN : 0);
         }
         return {};

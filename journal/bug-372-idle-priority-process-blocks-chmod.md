@@ -1,0 +1,18 @@
+# Bug 372: an idle-priority process blocks a local `chmod`
+
+Status: partly fixed.
+
+Found by an independent tester (a model).
+
+## Symptom
+
+The call took 9 to 20 s.
+
+## Cause
+
+See [bug 370](bug-370-idle-priority-process-blocks-recall.md).
+
+## Tests
+
+`tests/reproducers/mount/idle_priority_process_blocks_local_chmod.py` failed before the fix, and passed in one run
+with it.
