@@ -25,7 +25,7 @@ inspect.
 
 Several closed ancestors no longer add up for such callers. A restart trusts no dentry, so its lookups show which
 directories it passes. A second closing is ignored if neither they nor the call's path name that directory, and gives
-`EACCES` if both do.
+`EACCES` if both do. A hidden caller no longer restarts for a `chmod` that takes its access from nobody.
 
 Two different reasons, and the calls of hidden callers, still give the error. Delaying recalls during a restart was
 rejected: the restart waits for leases itself, so two mounts could deadlock. A placeholder for each hidden lookup of a

@@ -10,12 +10,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
-from threading import Barrier
+from threading import Barrier, get_native_id
 from uuid import uuid4
 
 import pytest
 from conftest import run_cluster
-from harness import TIMEOUT_SECONDS, list_mount_points, wait_until
+from harness import TIMEOUT_SECONDS, is_process_stopped, list_mount_points, wait_until
 from posix_support import (
     FILE_CAPABILITY,
     USER_ID,
@@ -336,6 +336,35 @@ def test_a_hidden_user_0_without_capabilities_keeps_no_set_id_bit(
                 [*prefix, "sh", "-c", script], cwd=mount / directories[0].name, check=True
             )
             assert path.stat().st_mode & 0o7777 == 0o755, script
+
+
+@needs_root
+def test_a_hidden_root_keeps_an_access_that_a_chmod_takes_from_nobody(start_cluster, tmp_path):
+    """The kernel has checked the call before the chmod, and cannot restart it."""
+    cluster = start_cluster(servers=1, edges=0, mounts=1, rtt="2ms", lease="4s")
+    path = cluster.mounts[0] / "file"
+    path.touch(0o600)
+    os.chown(path, USER_ID, USER_ID)
+    os.setxattr(path, "user.name", b"value")
+    prefix = ["unshare", "--pid", "--fork", "--kill-child", "sh", "-c"]
+    prefix += ['read -r pid _ </proc/self/stat; echo "$pid" >"$0"; exec "$@"', tmp_path / "pid"]
+    with (
+        mount_with_prefix(cluster, tmp_path / "mount", prefix) as mount,
+        open(mount / "file") as file,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        daemon_id = int((tmp_path / "pid").read_text())
+        stack_path = Path(f"/proc/{executor.submit(get_native_id).result()}/stack")
+        os.fstat(file.fileno())
+        os.kill(daemon_id, signal.SIGSTOP)
+        try:
+            wait_until(lambda: is_process_stopped(daemon_id))
+            value = executor.submit(os.getxattr, file.fileno(), "user.name")
+            wait_until(lambda: "fuse_" in stack_path.read_text())
+            path.chmod(0o400)
+        finally:
+            os.kill(daemon_id, signal.SIGCONT)
+        assert value.result() == b"value"
 
 
 @needs_root
