@@ -29,6 +29,11 @@ Space SpaceGrants::get_total_unused_grant() const {
   return total;
 }
 
+bool SpaceGrants::has_overdraft(ShardId shard_id) const {
+  const auto grant = grants_.find(shard_id);
+  return grant != grants_.end() && grant->second.has_overdraft;
+}
+
 void SpaceGrants::charge_grant(ShardId shard_id, const Space& cost, OpenEpoch& epoch) {
   if (cost == Space{}) {
     return;
@@ -74,6 +79,7 @@ SharedOutcome SpaceGrants::request_space(const ShardCost& cost,
   proto::ShardRequest request;
   request.set_may_free_space(true);
   request.mutable_space()->set_reservation_bytes(cost.reservation_bytes);
+  request.mutable_space()->set_may_overdraw(cost.may_overdraw && !options.covers_earlier_requests);
   *request.mutable_space()->mutable_required_total() = encode_space(required_total);
   *request.mutable_space()->mutable_desired_total() = encode_space(desired_total);
 
@@ -99,6 +105,7 @@ SharedOutcome SpaceGrants::request_space(const ShardCost& cost,
             get_maximum(updated.granted_total, decode_space(reply->space().granted_total()));
         updated.may_top_up = total != updated.granted_total || total.covers(desired_total);
         updated.granted_total = total;
+        updated.has_overdraft = reply->space().has_overdraft();
         if (!total.covers(desired_total)) {
           const Space half{updated.window.bytes / 2, updated.window.inodes / 2};
           updated.window = get_minimum(

@@ -13,6 +13,7 @@ struct ShardCost {
   ShardId shard_id = 0;
   Space space;
   uint64_t reservation_bytes = 0;  // The part that fallocate reserves.
+  bool may_overdraw = false;       // See proto::SpaceRequest.
 };
 
 struct SpaceRequestOptions {
@@ -31,6 +32,8 @@ class SpaceGrants {
 
   [[nodiscard]] Space get_unused_grant(ShardId shard_id) const;
   [[nodiscard]] Space get_total_unused_grant() const;
+  // Whether the shard's last reply offered space for a cost with `may_overdraw`.
+  [[nodiscard]] bool has_overdraft(ShardId shard_id) const;
   // Consumes `cost`, which the unused grant must cover, for the current mutation of `epoch`.
   void charge_grant(ShardId shard_id, const Space& cost, OpenEpoch& epoch);
   // Sets how much of the grant is held for the reserved pages of `inode`, and so is not unused. The
@@ -54,6 +57,7 @@ class SpaceGrants {
     Space window{16 * kMiB, 16384};
     // False while space is scarce, so that the session holds no more than it needs.
     bool may_top_up = false;
+    bool has_overdraft = false;
     int request_count = 0;
   };
 

@@ -114,7 +114,13 @@ Result<void> OperationAttempt::reserve_pages(InodeId inode_id, uint64_t offset,
     plan.add_pages(index, state_.space_refusal_count == 0 ? file_bytes : end_offset);
   }
   const ShardCost need = plan.get_needed_space();
-  RETURN_IF_ERROR(wait_for_space({&need, 1}));
+  if (Result<void> result = wait_for_space({&need, 1}); !result) {
+    if (result.error().code == std::errc::no_space_on_device &&
+        !session_->grants.has_overdraft(need.shard_id)) {
+      result.error().code = kNoOverdraft;
+    }
+    return result;
+  }
   session_->cache.add_page_reservation(*inode);
   inode->page_reservation->use_time = check.get_start_time();
   plan.update_pages(session_->grants);
@@ -260,7 +266,8 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   }
   SpacePlan plan(session_->blocks, *inode, lengths);
   plan.add_write({offset, end_offset});
-  const ShardCost need = plan.get_needed_space();
+  ShardCost need = plan.get_needed_space();
+  need.may_overdraw = options.is_write_back;
   RETURN_IF_ERROR(wait_for_space({&need, 1}));
   plan.update_pages(session_->grants);
   const std::array costs = {plan.get_charge()};

@@ -2,11 +2,17 @@
 
 #include <absl/container/btree_map.h>
 
+#include <cerrno>
 #include <cstdint>
+#include <system_error>
 
 #include "base/units.h"
 
 namespace epochfs::client {
+
+// Replaces ENOSPC for a reservation if even the write-back of an unreserved store would find no
+// space.
+inline constexpr std::errc kNoOverdraft{EDQUOT};
 
 // The space that the write-back of a file's pages in the UpperCache may need. While a file has this
 // record, the session keeps its exclusive lease until the UpperCache has dropped the pages.

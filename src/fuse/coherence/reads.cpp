@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "client/overlay/page_reservation.h"
 #include "fuse/coherence/coherence.h"
 
 namespace epochfs::fuse {
@@ -121,6 +122,7 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
 
 // Without the space or the right to write, a page fault through a mappable handle fails, and the
 // process receives SIGBUS. A plain read still succeeds, and its pages are dropped after its reply.
+// The overdraft of the shard covers a store that precedes that.
 Result<void> Coherence::prepare_fill(Request& request, client::Operation& operation,
                                      const OpenMode& mode) {
   if (is_lease_ending() && !is_draining(request.file_id, Drain::Phase::kResizes)) {
@@ -137,7 +139,12 @@ Result<void> Coherence::prepare_fill(Request& request, client::Operation& operat
       return result;
     }
     PROBE("fuse.page_reservation_refused");
-    inode.lacks_space = result.error().code == std::errc::no_space_on_device;
+    if (result.error().code == client::kNoOverdraft) {
+      inode.has_refused_pages = false;
+      return make_error(std::errc::no_space_on_device,
+                        "a store to offset={} of inode_id={} would find no space",
+                        request.range.begin, request.file_id);
+    }
     if (!inode.has_refused_pages) {
       spdlog::warn("cannot reserve pages of inode_id={}, so its mappings receive SIGBUS: {}",
                    request.file_id, result.error().message);
@@ -146,7 +153,7 @@ Result<void> Coherence::prepare_fill(Request& request, client::Operation& operat
   request.is_unreserved = inode.has_refused_pages = true;
   ASSIGN_OR_RETURN(const bool is_read, is_plain_read(request, mode));
   if (is_read) {
-    // With the lease alone, a store that precedes that drop is kept unless it needs space.
+    // With the lease alone, a store that precedes that drop can be written back.
     const Result<void> result = reserve_pages(operation, request.file_id, {});
     return !result && result.error().code == client::kWouldBlock ? result : Result<void>();
   }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "model/cluster_map.h"
 #include "server/space/space_pool.h"
 
 namespace epochfs::server {
@@ -74,6 +75,7 @@ void ShardLedger::handle_space_request(SessionId session_id, const proto::SpaceR
                 .required_total = decode_space(request.required_total()),
                 .desired_total = decode_space(request.desired_total()),
                 .reservation_bytes = request.reservation_bytes(),
+                .may_overdraw = request.may_overdraw(),
                 .responder = std::move(responder)};
   if (!request.flush_ids().empty() || !kMaxRequiredSpace.covers(get_required_space(waiter))) {
     answer_waiter(waiter);
@@ -150,7 +152,13 @@ bool ShardLedger::fits_on_disk(const Waiter& waiter) const {
 }
 
 Space ShardLedger::get_obtainable_space() const {
-  return accounts_.get_free_space() + pool_.get_available_space();
+  return accounts_.get_free_space() + pool_.get_available_space() - accounts_.get_overdrawn_space();
+}
+
+Space ShardLedger::get_remaining_overdraft() const {
+  return has_format_version(context_.get_cluster_map(), 3)
+             ? kMaxStoreOverdraft - get_maximum(overdrawn_, accounts_.get_overdrawn_space())
+             : Space{};
 }
 
 // The pool regards an allowance as used. After deletions, it would direct new objects away from a
@@ -171,7 +179,8 @@ PoolClient::Demand ShardLedger::get_demand() const {
     return !accounts_.get_free_space().covers(required) && get_obtainable_space().covers(required);
   });
   const Space required =
-      get_required_space(servable == waiters_.end() ? waiters_.front() : *servable);
+      get_required_space(servable == waiters_.end() ? waiters_.front() : *servable) +
+      accounts_.get_overdrawn_space();
   Space desired = required;
   for (const Waiter& waiter : waiters_) {
     // Twice the amount lets the shard serve the session's next request alone.
@@ -211,7 +220,7 @@ void ShardLedger::enforce_disk_limit() {
     if (now >= deadline || (!is_freeing && disk_limit_.is_exhausted(required_bytes))) {
       PROBE("space.refused_for_disk");
       disk_limit_.record_refusal(required_bytes);
-      answer_waiter(*waiter);
+      refuse_or_overdraw(*waiter);
       waiter = waiters_.erase(waiter);
     } else {
       next_deadline = std::min(deadline, next_deadline.value_or(deadline));
@@ -275,6 +284,7 @@ void ShardLedger::grant_free_space(bool may_wait_for_pool) {
     const Space limit = get_minimum(free - required, get_speculative_share(obtainable - required));
     if (required != Space{}) {
       disk_limit_.end_shortage();
+      overdrawn_ = {};
     }
     accounts_.update_grant(waiter->session_id,
                            required + get_minimum(get_speculative_space(*waiter), limit), {});
@@ -295,7 +305,7 @@ void ShardLedger::escalate_waiters() {
       ++waiter;
     } else if (waiter->reclaimed == Reclaimed::kGrants) {
       PROBE("space.request_refused");
-      answer_waiter(*waiter);
+      refuse_or_overdraw(*waiter);
       waiter = waiters_.erase(waiter);
     } else {
       least_reclaimed = std::min(least_reclaimed, waiter->reclaimed);
@@ -346,12 +356,23 @@ void ShardLedger::handle_round_progress() {
   update_waiters();
 }
 
+void ShardLedger::refuse_or_overdraw(const Waiter& waiter) {
+  if (const Space required = get_required_space(waiter);
+      waiter.may_overdraw && get_remaining_overdraft().covers(required)) {
+    PROBE("space.overdrawn_for_stores");
+    overdrawn_ += required;
+    accounts_.update_grant(waiter.session_id, required, {});
+  }
+  answer_waiter(waiter);
+}
+
 void ShardLedger::answer_waiter(const Waiter& waiter) {
   proto::PeerReply reply;
   proto::SpaceReply& space = *reply.mutable_shard()->mutable_space();
   *space.mutable_granted_total() =
       encode_space(accounts_.get_grant(waiter.session_id).granted_total);
   *space.mutable_creation_shard_ids() = pool_.get_creation_shard_ids();
+  space.set_has_overdraft(2 * get_remaining_overdraft().bytes >= kMaxStoreOverdraft.bytes);
   waiter.responder(std::move(reply));
 }
 

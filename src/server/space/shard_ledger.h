@@ -51,6 +51,7 @@ class ShardLedger final : public SpaceLedger {
     Space required_total;
     Space desired_total;
     uint64_t reservation_bytes = 0;
+    bool may_overdraw = false;
     PeerResponder responder;
     uint64_t exchange_number = 0;  // The exchange with the pool that it waits for, if any.
     Reclaimed reclaimed = Reclaimed::kNothing;
@@ -64,6 +65,7 @@ class ShardLedger final : public SpaceLedger {
   [[nodiscard]] Space get_grantable_disk_space() const;
   [[nodiscard]] bool fits_on_disk(const Waiter& waiter) const;
   [[nodiscard]] Space get_obtainable_space() const;
+  [[nodiscard]] Space get_remaining_overdraft() const;
   [[nodiscard]] bool has_excess_allowance() const;
   [[nodiscard]] PoolClient::Demand get_demand() const;
 
@@ -76,6 +78,7 @@ class ShardLedger final : public SpaceLedger {
   void escalate_waiters();
   void start_round(Reclaimed target);
   void handle_round_progress();
+  void refuse_or_overdraw(const Waiter& waiter);
   void answer_waiter(const Waiter& waiter);
 
   ShardContext& context_;
@@ -83,6 +86,7 @@ class ShardLedger final : public SpaceLedger {
   PoolClient pool_;
   SpaceReclaimer reclaimer_;
   DiskLimit disk_limit_;
+  Space overdrawn_;            // Since the last grant from the free space.
   std::list<Waiter> waiters_;  // In order of arrival.
   std::unique_ptr<ReclaimRound> round_;
   std::unique_ptr<ReclaimRound> early_round_;  // No request waits for it.

@@ -3,11 +3,16 @@
 #include <cstddef>
 #include <map>
 
+#include "base/units.h"
 #include "model/identifiers.h"
 #include "model/space.h"
 #include "storage/record_store.h"
 
 namespace epochfs::server {
+
+// A cached read of a hole lets a mapping store there without a request. On a full file system, a
+// shard grants this much beyond its allowance for such stores, out of the reserve of its servers.
+inline constexpr Space kMaxStoreOverdraft{4 * kMiB, 0};
 
 // The stored space counters of one shard. Each update writes its record.
 class SpaceAccounts {
@@ -28,6 +33,10 @@ class SpaceAccounts {
   // The part of the allowance that is neither used nor granted.
   [[nodiscard]] Space get_free_space() const {
     return borrowed_total_ - returned_total_ - used_ - granted_;
+  }
+  // By how much the used and granted space exceeds the allowance; see kMaxStoreOverdraft.
+  [[nodiscard]] Space get_overdrawn_space() const {
+    return {(used_ + granted_ - (borrowed_total_ - returned_total_)).bytes, 0};
   }
   [[nodiscard]] Space get_borrowed_total() const { return borrowed_total_; }
   [[nodiscard]] Space get_returned_total() const { return returned_total_; }

@@ -32,12 +32,16 @@ def fill_file_system(mount):
         flush_mount(mount)
 
 
+def read_through_cache(descriptor, size_bytes, offset):
+    return os.pread(os.open(f"/proc/self/fd/{descriptor}", os.O_RDONLY), size_bytes, offset)
+
+
 def try_store(descriptor, mapping, offset, reads_first):
     """Returns whether the store was accepted. A child makes it, because it may raise SIGBUS."""
     is_accepted = mmap.mmap(-1, 1)
     if (pid := os.fork()) == 0:
-        # The read of a mapped hole may be refused. Any other error counts as a lost store.
-        if not reads_first or get_outcome(os.pread, descriptor, 1, offset) in ("ok", "ENOSPC"):
+        # An error of the read counts as a lost store.
+        if not reads_first or get_outcome(read_through_cache, descriptor, 1, offset) == "ok":
             (mapping or mmap.mmap(descriptor, 0))[offset] = 1
         is_accepted[0] = 1
         os._exit(0)
@@ -53,7 +57,9 @@ def run_case(mounts):
     mapping = None if "--new-mapping" in sys.argv else mmap.mmap(descriptor, 0)
     if "--read-only" in sys.argv:
         offsets = range(0, STORE_COUNT * MIB, MIB)
-        return {"ok"}, {get_outcome(os.pread, descriptor, MIB, offset) for offset in offsets}
+        return {"ok"}, {
+            get_outcome(read_through_cache, descriptor, MIB, offset) for offset in offsets
+        }
     accepted_offsets = []
     actual = {"fsync": "ok"}
     for offset in range(0, STORE_COUNT * MIB, MIB):

@@ -2,8 +2,8 @@
 
 
 Trigger: the file system is full. One process overwrites a counter in place and calls fsync after
-each value. Another reads a hole of a mapped file and stores to it, and the mount discards that
-store, as documented. The mount is then unmounted.
+each value. Another reads a hole of a mapped file and stores to it, which needs the overdraft,
+or else is discarded. The mount is then unmounted.
 
 Expected: another mount reads at least the last value whose fsync succeeded.
 With --control the second process only reads.
@@ -20,7 +20,6 @@ from support.cluster import start_cluster
 from support.processes import is_process_running, wait_until
 from support.runner import IS_CONTROL, run_reproducer
 
-# The read of a hole fails while it is mapped for writing, so the mapping becomes writable after it.
 MAPPER = """
 import ctypes, mmap, os, resource, sys
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
@@ -66,11 +65,10 @@ def run_case():
         try:
             for _ in range(1 if IS_CONTROL else 20):
                 command = [sys.executable, "-c", MAPPER, writer_path / "sparse"]
-                cluster.start_process(*command, "read" if IS_CONTROL else "store").wait(60)
-                if wait_until(lambda: "discarded the stores" in cluster.read_log("mount-0"), 0.3):
+                if cluster.start_process(*command, "read" if IS_CONTROL else "store").wait(60) == 0:
                     break
             else:
-                assert IS_CONTROL, "the mount did not discard a store"
+                raise RuntimeError("each store raised SIGBUS")
         finally:
             stop_event.set()
             counter.join(30)
