@@ -1048,10 +1048,21 @@ TEST_P(PageCacheRace, ARevalidationThatMeetsALockedPageCachesNoRemovedName) {
 class UnprivilegedDaemon : public PageCacheRace {
  protected:
   UnprivilegedDaemon() : PageCacheRace(/*is_daemon_root=*/false) {}
+
+  // The lookup of a temporary name then times out.
+  void lock_root_directory() {
+    start_thread(0ms, [&](Thread&) {
+      const Semaphore::Guard lock(get_scheduler(),
+                                  find_inode(mount_.get_machine(), kRootInodeId)->lock, true);
+      get_scheduler().sleep_for(4s);
+    });
+    cluster_.run_for(1ms);
+  }
 };
 
 // The caller has no descriptor through which the daemon could refresh the size.
 TEST_P(UnprivilegedDaemon, AShortFillLowersTheSize) {
+  lock_root_directory();
   const uint64_t previous_count = get_probe_counter("kernel.size_lowered_by_read");
   ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = kPageBytes}));
   start_thread(0ms, [&](Thread&) { EXPECT_FALSE(access_mapping(file_, 1, /*is_store=*/false)); });
@@ -1061,6 +1072,7 @@ TEST_P(UnprivilegedDaemon, AShortFillLowersTheSize) {
 }
 
 TEST_P(UnprivilegedDaemon, AStatWithoutADescriptorTruncatesNoLaterStore) {
+  lock_root_directory();
   ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 0}));
   // A truncation by the stat would sleep on this page, as on that of a held fill.
   bool is_stored = false;
@@ -1070,7 +1082,7 @@ TEST_P(UnprivilegedDaemon, AStatWithoutADescriptorTruncatesNoLaterStore) {
     page->is_locked = false;
   });
   start_thread(1ms, [&](Thread&) { EXPECT_EQ(stat_file(file_).value().st_size, 0); });
-  cluster_.run_for(kSchedulingDelay);
+  cluster_.run_for(1s + kSchedulingDelay);
   ASSERT_OK(remote_.write_file("/d/file", 0, "bb"));
   start_thread(0ms, [&](Thread& thread) {
     thread.open_inode_ids.insert(file_.get_inode().id);

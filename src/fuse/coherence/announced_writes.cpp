@@ -165,9 +165,13 @@ void Coherence::record_reader(const Request& request, InodeId inode_id) {
 // until it has returned. This drops the pages until the earlier reads request no more of them.
 Result<void> Coherence::exclude_readers(Request& request, InodeId inode_id) {
   constexpr uint8_t kMaxDropCount = 8;  // A mapping can request pages without end.
-  if (request.page_drop_count < kMaxDropCount &&
-      has_held_request(
-          inode_id, [](const Request& other) { return other.kind == RequestKind::kPageFill; })) {
+  // A fill that follows a resize waits for the lock of the inode, which this call holds.
+  if (request.page_drop_count < kMaxDropCount && has_held_request(
+                                                     inode_id,
+                                                     [](const Request& other) {
+                                                       return other.resize_sequence == 0 &&
+                                                              other.kind == RequestKind::kPageFill;
+                                                     })) {
     request.excludes_fills = false;
     resume_requests(activities_.at(inode_id).waiters);
     return poll_request(request);

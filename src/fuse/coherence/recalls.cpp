@@ -116,7 +116,7 @@ InodeId Coherence::find_starved_file(const Drain& drain) {
 // the drain must still wait for such a read. Later direct writes wait for the drain.
 bool Coherence::wait_for_starved_read(Drain& drain, bool is_size_stable) {
   const TimePoint time = runtime_.get_time();
-  if (!is_size_stable || has_held_request(drain.starved_file_id, &Request::is_loading) ||
+  if (!is_size_stable || has_held_request(drain.starved_file_id, &Request::waits_for_client) ||
       has_activity(drain, &Activity::is_refreshing)) {
     drain.read_time = time;
   }

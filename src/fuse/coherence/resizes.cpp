@@ -22,6 +22,8 @@ namespace {
 constexpr uint16_t kPollCountBeforeProbe = 50;
 // No probe shows whether a thread outside the daemon's PID namespace is runnable.
 constexpr uint16_t kHiddenThreadPollCount = 500;
+// An append counts as stalled once one fill of its buffer has lasted for this many probes.
+constexpr uint8_t kMaxBufferProbeCount = 4;
 
 }  // namespace
 
@@ -176,7 +178,8 @@ bool Coherence::may_progress(InodeId inode_id, const Resize& resize) {
   const auto loads_buffer = [&](const auto& activity) {
     return has_held_request(activity.first, [&](const Request& request) {
       return request.kind == RequestKind::kPageFill && request.is_loading &&
-             request.thread_id == resize.thread_id;
+             request.thread_id == resize.thread_id &&
+             request.idle_poll_count < kMaxBufferProbeCount;
     });
   };
   return is_raising_size(inode_id) || has_held_request(inode_id, is_independent) ||
@@ -247,6 +250,9 @@ Result<void> Coherence::follow_page_truncation(Request& fill, const Resize& resi
     return {};
   }
   PROBE("fuse.fill_blocks_page_truncation");
+  if (resize.thread_id == 0) {
+    PROBE("fuse.fill_blocks_hidden_resize");
+  }
   return make_error(std::errc::io_error,
                     "the kernel may zero the pages of inode_id={} from offset={} on", view.inode_id,
                     resize.size_bytes);
@@ -290,6 +296,14 @@ bool Coherence::pass_resizes(Drain& drain) {
 
 void Coherence::probe_resize(Resizes& resizes, InodeId inode_id) {
   const Resize resize = resizes.at(inode_id);
+  for (const auto& entry : activities_) {
+    for (const RequestPointer& fill : entry.second.held_requests) {
+      if (fill->is_loading && fill->thread_id == resize.thread_id &&
+          fill->idle_poll_count < kMaxBufferProbeCount) {
+        ++fill->idle_poll_count;
+      }
+    }
+  }
   // Each part of a long write can wait briefly for space.
   if (std::exchange(resizes.at(inode_id).probed_sequence, resize.request_sequence) !=
           resize.request_sequence &&

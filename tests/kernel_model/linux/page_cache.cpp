@@ -218,6 +218,7 @@ Result<PagePointer> read_page(const HandlePointer& handle, uint64_t index) {
     return inode.has_unannounced_write && inode.is_size_unstable;
   };
   const bool had_blocked_size = blocks_smaller_size();
+  const uint64_t hidden_resize_count = get_probe_counter("fuse.fill_blocks_hidden_resize");
   const uint64_t refusal_count = get_probe_counter("fuse.fill_at_ignored_size");
   const Result<FuseReply> reply = inode.machine.connection.send_request(
       fmt::format("READ {:x} page={}", inode.id, index),
@@ -227,6 +228,11 @@ Result<PagePointer> read_page(const HandlePointer& handle, uint64_t index) {
       (had_blocked_size || blocks_smaller_size()) &&
       get_probe_counter("fuse.fill_at_ignored_size") != refusal_count) {
     PROBE("check.excluded_fill");
+    return make_error(std::errc::io_error, "{}", kUnannouncedWriteMessage);
+  }
+  if (!reply && reply.error().code == std::errc::io_error &&
+      get_probe_counter("fuse.fill_blocks_hidden_resize") != hidden_resize_count) {
+    PROBE("check.excluded_hidden_resize");
     return make_error(std::errc::io_error, "{}", kUnannouncedWriteMessage);
   }
   return reply.map([&](const FuseReply&) { return page; });

@@ -8,7 +8,8 @@ Expected: the store followed the punch, so both mounts read the stored value, as
 Control: the second process also waits until fallocate has returned before it stores.
 With --directory PATH the same steps run in PATH, for a comparison with a local file system.
 With --partial-page the hole covers only a part of one page.
-With --unprivileged the daemon has no root.
+With --large-hole the store lies 2 MiB into the hole.
+With --unprivileged the daemon has no root. With --untraceable it may not trace the punch either.
 """
 import ctypes
 import mmap
@@ -18,14 +19,18 @@ import time
 
 from support.cluster import start_cluster
 from support.runner import IS_CONTROL, Outcome, run_reproducer
+from support.user_process import forbid_tracing
 
-FILE_BYTES, ROUND_COUNT, TIMEOUT_SECONDS, PUNCH_HOLE_KEEP_SIZE = 65536, 2000, 40, 3
+OFFSET = 2 << 20 if "--large-hole" in sys.argv else 0
+FILE_BYTES, ROUND_COUNT, TIMEOUT_SECONDS, PUNCH_HOLE_KEEP_SIZE = OFFSET + 65536, 2000, 40, 3
 HOLE_BYTES = 1024 if "--partial-page" in sys.argv else FILE_BYTES
 libc = ctypes.CDLL(None, use_errno=True)
 libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_long, ctypes.c_long]
 
 
 def punch_holes(path, request_descriptor, reply_descriptor):
+    if "--untraceable" in sys.argv:
+        forbid_tracing()
     descriptor = os.open(path, os.O_RDWR)
     while os.read(request_descriptor, 1):
         os.write(
@@ -50,19 +55,23 @@ def run_case():
             for round_index in range(1, ROUND_COUNT + 1):
                 value = b"%08d" % round_index
                 with open(remote_path, "r+b", buffering=0) as remote_file:
-                    remote_file.write(b"previous")
+                    os.pwrite(remote_file.fileno(), b"previous", OFFSET)
+                assert OFFSET == 0 or mapping[OFFSET] != 0
                 os.write(request_pipe[1], b"0")
-                while mapping[0] != 0:
+                while mapping[OFFSET] != 0:
                     if time.monotonic() > deadline + 20:
                         raise TimeoutError("the mapping never showed the hole")
                 reply = os.read(reply_pipe[0], 1) if IS_CONTROL else None
-                mapping[:8] = value
+                mapping[OFFSET : OFFSET + 8] = value
                 if (reply or os.read(reply_pipe[0], 1)) != b"0":
                     raise RuntimeError("fallocate failed")
                 mapping.flush()
                 os.fsync(mapped_file.fileno())
                 with open(remote_path, "rb") as remote_file:
-                    observed = (mapping[:8], remote_file.read(8))
+                    observed = (
+                        mapping[OFFSET : OFFSET + 8],
+                        os.pread(remote_file.fileno(), 8, OFFSET),
+                    )
                 if observed != (value, value):
                     losses.append((value, *observed))
                 if len(losses) == 3 or time.monotonic() > deadline:
@@ -74,4 +83,6 @@ def run_case():
     )
 
 
-run_reproducer(run_case, is_unprivileged="--unprivileged" in sys.argv)
+run_reproducer(
+    run_case, is_unprivileged="--unprivileged" in sys.argv or "--untraceable" in sys.argv
+)
