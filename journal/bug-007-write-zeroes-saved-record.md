@@ -28,12 +28,13 @@ kernel model sends the GETXATTR, and no longer excuses the gap of an announced w
 One more request per write through `O_RDWR`, per truncation and per `fallocate`, and one read of `/proc`
 for the first such write to a file. This is on a build's path.
 
-## What remains
-
-A fatal signal that arrives before the daemon has read the GETXATTR withdraws it, and the dying call
-still zeroes the gap. The daemon receives nothing. Only the kernel model has shown such a withdrawal.
-
 ## Failed attempts
 
 Answering the GETXATTR of a killed writer with `EINTR` let the write continue, because the kernel ignores
 that error. The reply now claims that the attribute exists, so that a later request fails the call.
+
+## What remains
+
+A fatal signal that arrives before the daemon has read the GETXATTR withdraws it, and the dying call still
+zeroes the gap; see [bug 25](bug-025-store-beside-write.md). The other mount's extension must now be
+concurrent with that call. Only the kernel model has shown this.

@@ -19,22 +19,27 @@ Such a fill waits until the call has returned. If the kernel stack shows that th
 a read-ahead fails, and a single page gets its previous content, so that its stores precede the punch. A
 write-back of that page gets the effect of the punch.
 
+Without root, the system call and the wait channel of the thread replace its stack. The previous content
+is kept for the first 1 MiB and for the blocks that were filled last, up to 4 MiB.
+
 ## Tests
 
-`tests/reproducers/history/store_after_hole_punch_lost.py` lost no store in 605 rounds, and none in 142
-with `--partial-page`. With `--unprivileged` it is an expected failure.
+`tests/reproducers/history/store_after_hole_punch_lost.py` passes, also with `--partial-page`,
+`--unprivileged` and `--large-hole`.
 
 ## Cost
 
-A punch of a file that has had pages while open with `O_RDWR` first reads up to 1 MiB of its range.
-Beside a fault in a partial page it takes over 100 ms.
-
-## What remains
-
-The store can still be lost beyond the first 1 MiB of a hole, or if the daemon cannot read kernel stacks.
+A punch of a file that has had pages while open with `O_RDWR` first reads up to 4 MiB of its range. Beside
+a fault in a partial page, or without root, it takes over 100 ms.
 
 ## Failed attempts
 
 The first version gave zeros to a partial page, and lost 3 stores in 6 rounds there. Failing every
 blocking fill was not built: by the kernel's source, the fault can retake the page lock first and then
 raises `SIGBUS`.
+
+## What remains
+
+The store can be lost in any other block, or if the punching thread is untraceable. Keeping all content
+would download the whole range, and failing the fill would raise `SIGBUS` for a mere load. With
+`--untraceable` the script is an expected failure.

@@ -18,18 +18,25 @@ If the offset is an outdated size of the kernel, the daemon finds the submission
 caller's memory and follows its flag. If it finds none, or they disagree, it refreshes the size and fails
 the write with `ESTALE`.
 
+A returned append of another mount has updated the kernel's size. Beside a concurrent one, an untraceable
+write at exactly an outdated size fails with `ESTALE` if it would overwrite nonzero data.
+
 ## Tests
 
 `tests/reproducers/programs/known_asynchronous_append_overwrites.py` passed in 2 of 2 runs. Two cases of
 `tests/cluster/test_page_cache_races.py` fail on 0.2.0 and pass now.
+
+`test_append_flag_of_a_hidden_caller_overwrites_nothing` covers the untraceable caller.
 
 ## Cost
 
 An asynchronous write at exactly an outdated size can fail once. On kernels whose submission queues are
 unreadable, that holds for every such write through io_uring. Only Linux 7.3 was run.
 
+A plain write of an untraceable caller gets the same `ESTALE`, for example if two mounts truncate and
+write one file at once. `fuse_write_flags` gives both kinds the same request.
+
 ## What remains
 
-`RWF_APPEND` from a caller that the daemon cannot trace still writes at the old size; an expected failure
-in the same file shows it. An error would also refuse that caller's plain writes. See also [bug
-317](bug-317-asynchronous-append-beside-store.md).
+Such an append stays at the old end if the range holds only zeros or lies beyond a concurrent truncation.
+So it can still replace another mount's record that consists of zeros. No test shows that.

@@ -17,18 +17,31 @@ The kernel pins the buffer before the READ, and an invalidation drops pinned pag
 The daemon finds the parts of the buffer that map files of its mount, and stores the data there itself
 before the reply.
 
+If the buffer maps a file of another mount, the daemon copies the data into the reader's memory until a
+read of that memory shows it.
+
 ## Tests
 
 `tests/reproducers/programs/known_direct_read_into_mapping_lost.py` passed in 1 of 1 runs. A
 deterministic case with `preadv` in `tests/cluster/test_page_cache_races.py` fails on 0.2.0 and passes
 now.
 
+Its case with another mount failed before that copy existed.
+
 ## Cost
 
-While any file of the mount is open with `O_RDWR` and has had pages, each direct read parses the caller's
-mappings.
+Each direct read inspects its caller on another thread.
+
+## Failed attempts
+
+Finding the buffer of an asynchronous read in the submission queue. That keeps completed entries, so the
+daemon stored data in unrelated files (bugs 376 and 384) or refused right reads (bug 377).
+
+Making `O_RDWR` descriptors of traceable openers direct. It fixed bugs 25 and 66 for them, but exposed
+their reads to this bug (bugs 378 and 383), and caused bugs 385 and 387. Both changes were undone.
 
 ## What remains
 
-A source on another mount or file system, an asynchronous read, and an untraceable caller. The daemon of
-the mapping does not learn of their buffers. An expected failure in the same file shows the first case.
+A source on another type of file system, an asynchronous read, and an untraceable caller. No request names
+their buffer, and `invalidate_complete_folio2` removes a page whatever its reference count. Expected
+failures in `tests/cluster/test_page_cache_races.py` show the last two.

@@ -19,6 +19,9 @@ A cached write waits for that thread before it locks a page; see [bug
 7](bug-007-write-zeroes-saved-record.md). If the file grows although the thread is stalled, a cached
 write or a fill beyond the smaller size fails with `EIO`.
 
+A daemon without root now applies the smaller size itself; see [bug
+264](bug-264-unprivileged-read-past-end.md).
+
 ## Tests
 
 The seeds of `kernel_model_test` pass. Two directed tests in `page_cache_race_test.cpp` mark the error as
@@ -30,5 +33,6 @@ A rare `EIO` or `SIGBUS` instead of a silent loss.
 
 ## What remains
 
-That error. An unprivileged daemon that cannot reach the inode still lets a caller truncate the pages
-unobserved, so the model keeps `check.excluded_discard`.
+That error. `truncate_inode_pages_range` sleeps on the page and clears it after the reply, so only a
+failed fill keeps it from being used. If the root directory of an unprivileged mount stays locked for 1 s,
+a caller still truncates the pages unobserved, so the model keeps `check.excluded_discard`.

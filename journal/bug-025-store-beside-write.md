@@ -19,17 +19,28 @@ a refill by the writer's own thread.
 The lease now precedes the copy; see [bug 7](bug-007-write-zeroes-saved-record.md). The writer's fills
 after its GETXATTR count as refills. The `close` by a killed process drops the file's pages.
 
+Each `close` of a writable descriptor from outside the daemon's PID namespace does the same.
+
 ## Tests
 
 A case of `tests/cluster/test_page_cache_races.py` kills a write before the daemon reads it. On 0.2.0 the
 mapping then showed its data; now it matches the file. `AStoreDoesNotUndoAWriteThatRefilledItsOwnPage`
 covers the refill.
 
+`ACloseFromAnotherPidNamespaceDropsThePageOfAKilledWrite` covers that `close`.
+
 ## Cost
 
 One read of `/proc` per `close` of a read-write file with cached pages.
 
+## Failed attempts
+
+Direct `O_RDWR` descriptors made the expected failure pass, and were undone; see [bug
+11](bug-011-direct-read-into-mapping.md).
+
 ## What remains
 
-The interval between the kill and that `close`, a fault between a failed WRITE and the drop of its page,
-and a writer outside the daemon's PID namespace. An expected failure shows the first.
+The interval between the kill and that `close`, and a fault between a failed WRITE and the drop of its
+page. `request_wait_answer` withdraws each unread request of a killed thread, and `fuse_fill_write_pages`
+copies regardless, so the daemon receives nothing. That pytest case and
+`ALoadDoesNotShowAKilledCachedWrite` are expected failures.

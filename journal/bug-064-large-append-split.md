@@ -1,6 +1,6 @@
 # Bug 64: a large append is split
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -16,20 +16,19 @@ part waited for an edge-backed lease, which was queued behind that recall.
 ## Fix
 
 There is no limit, a change requests no edge backing during a drain, and a part counts as stalled only at
-its second probe. If another mount still intervenes, the next part of an appending `write` fails, which
-gives a short count; no test covers that.
+its second probe. If another mount still intervenes, the next part of an append fails, which gives a short
+count. A call of unknown length continues if the lock of the inode was not free since its previous part.
 
 ## Tests
 
 `tests/reproducers/programs/known_large_append_split.py` passed in 3 of 3 runs.
 
+`AnUntraceableAppendThatOutlastsItsSessionIsNotSplit` covers the short count. On a real mount, a `writev`
+whose buffer was on a paused mount was split before the last change and short after it, in one run each.
+
 ## Cost
 
 A recall waits for the whole call, and each drain retries the waiting operations.
-
-## What remains
-
-[Bug 327](bug-327-append-from-uncached-mapping.md), and vectored or untraceable calls that stall.
 
 ## Failed attempts
 

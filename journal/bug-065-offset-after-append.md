@@ -16,9 +16,14 @@ The kernel takes the offset from its own size before any request, and a reply ho
 
 A lock on a writable descriptor returns once the kernel's size is current.
 
+A returned append of another mount has updated the kernel's size. An append at an outdated offset raises
+that size to its real end, so the next one is right.
+
 ## Tests
 
 `tests/reproducers/programs/known_offset_wrong_after_append.py` passed in 2 of 2 runs.
+
+`test_offset_after_an_append_is_the_end_of_its_record` covers the next append.
 
 ## Cost
 
@@ -26,6 +31,6 @@ Such a lock call takes the file's lease, and so waits for an unreachable writer;
 
 ## What remains
 
-Appends without a lock on that file, which an expected failure in
-`tests/cluster/test_page_cache_races.py` shows, and a lock call that a signal interrupts during that
-wait.
+An append during which another mount appends. `generic_write_checks` sets the offset before any request,
+and the kernel adds only the count of the reply. Failing the call would refuse ordinary logging from two
+mounts. A case of that test is an expected failure.

@@ -18,18 +18,32 @@ If no other thread reads the file, the size stays outdated until those pages are
 daemon refreshes it, and fails the append with `EINTR` before the copy. No request precedes the choice of
 the offset, so the call cannot be redirected.
 
+If the size was already raised, or the call is unknown, new reads wait, the earlier ones finish, and the
+pages are dropped before the call copies. A write-back gets the file's bytes wherever its page still has
+those of the append. `EINTR` is left for a known append that is concurrent with another mount's, if
+another thread has filled a page or the caller maps the file.
+
 ## Tests
 
 `tests/reproducers/kernelplan/cached_append_visible_at_old_offset.py` passed in 2 of 2 runs. Bugs 308 and
 330 have stricter scripts.
+
+`tests/reproducers/mount/follower_reads_append_at_old_offset.py --unprivileged` had 11 wrong readers of 12
+before, and 1, 0 and 0 in three runs after.
+`test_store_saves_no_cached_append_of_a_hidden_caller_at_an_old_offset` covers the write-back.
 
 ## Cost
 
 An append through `O_RDWR` after `fcntl`, or with `RWF_APPEND`, can fail with `EINTR` after another mount
 has changed the size. stdio does not repeat it.
 
+## Failed attempts
+
+Direct `O_RDWR` descriptors removed the cached write and that `EINTR`, and were undone; see [bug
+11](bug-011-direct-read-into-mapping.md).
+
 ## What remains
 
-Appends of an untraceable caller, or from a submission queue that the daemon cannot read. A read can return
-such a record at the old end, and a store to that page saves it there.
-`tests/reproducers/mount/follower_reads_append_at_old_offset.py --unprivileged` is an expected failure.
+That `EINTR`. For an untraceable caller, a load, a `sendfile` and rarely a `read` can return the record at
+the old end; the cause for `read` was not found. A store to those bytes is lost if it precedes the copy or
+equals the copied byte. The script above is an expected failure.

@@ -1,6 +1,6 @@
 # Bug 106: a `read` starves beside appends from two mounts
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -10,12 +10,21 @@ A read of 8 MiB did not return within 30 s.
 
 ## Cause
 
-Not confirmed. A recall does not wait for an active read while the mount has a mutation request. A direct
-write also holds the file's fills while it waits for the lease.
+The writers passed the lease on before any download of the reader had ended, and each change discarded the
+downloaded blocks.
+
+## Fix
+
+After a fill has missed two leases, the next recall waits for up to 1 s while that file is being read.
+Later direct writes wait for the recall.
 
 ## Tests
 
-`tests/reproducers/history/read_starves_beside_two_writers.py` is an expected failure.
+`tests/reproducers/history/read_starves_beside_two_writers.py` passes; the slowest read took 1.7 s.
+
+## Cost
+
+The appenders pause for up to 1 s.
 
 ## Failed attempts
 

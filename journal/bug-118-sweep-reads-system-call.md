@@ -17,6 +17,10 @@ only to learn whether it had exited.
 
 It reads `/proc/TID/status`.
 
+Fills on a full file system, beside a hole punch and beside a cached write read that file for a thread
+that need not be waiting. Another thread now reads it. No test shows that deadlock, which Linux 7.3 cannot
+have.
+
 ## Tests
 
 `EventOrder.ARestartInspectsOnlyItsOwnThread`.

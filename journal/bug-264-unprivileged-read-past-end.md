@@ -1,6 +1,6 @@
 # Bug 264: an unprivileged mount reads zeros past the end
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -15,17 +15,19 @@ reader's reply.
 
 ## Fix
 
-It opens the file by its path when a descriptor needs a smaller size.
+The daemon looks up a temporary name in the root directory, which it answers with that inode for its own
+threads only. That gives it a descriptor of any open file.
 
 ## Tests
 
-`tests/reproducers/mount/unprivileged_read_returns_zeros_past_end.py` passed in 2 of 2 runs. With
-`--unlinked` it is an expected failure.
+`tests/reproducers/mount/unprivileged_read_returns_zeros_past_end.py` passes, also with `--unlinked`,
+which was an expected failure.
 
 ## Cost
 
-One lookup per such truncation.
+Two lookups per such truncation.
 
 ## What remains
 
-A file that has no known path.
+The lookup gives up after 1 s if the root directory stays locked; see [bug
+24](bug-024-shrink-then-growth.md).

@@ -1,6 +1,6 @@
 # Bug 327: an append from an uncached mapping is split
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -12,10 +12,15 @@ Another mount's append landed inside one `write`, which returned its full count.
 
 By the code, the download of the buffer's file does not count as progress, so the call looks stalled.
 
+## Fix
+
+A recall also waits while the appending thread downloads pages of another file. Any other stall gives a
+short count; see [bug 64](bug-064-large-append-split.md).
+
 ## Tests
 
-`tests/reproducers/mount/append_from_uncached_mapping_split.py` is an expected failure.
+`tests/reproducers/mount/append_from_uncached_mapping_split.py` passes.
 
-## What remains
+## Cost
 
-No fix was attempted.
+Other mounts wait for that download, for up to 4 s per fill.

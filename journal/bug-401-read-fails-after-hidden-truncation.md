@@ -1,6 +1,6 @@
 # Bug 401: a read gets EIO after a truncation from another PID namespace
 
-Status: open.
+Status: partly fixed.
 
 ## Found
 
@@ -13,12 +13,23 @@ A thread outside the daemon's PID namespace truncates a file and then writes to 
 The daemon learns that such a truncation has returned when the lock of the inode is free, but the write holds that
 lock again and waits for a page. The truncation then looks stalled, so the fills beyond its size fail.
 
-## Why it is open
+## Fix
 
-The `GETXATTR` that announces the write would show that the truncation has returned. But the daemon cannot tell it
-from a `getxattr` call of another such thread, and a wrong guess could leave zeroed pages in the cache. No fix was
-run.
+The same happened to visible threads. Their state and system call now show that the call has returned.
+Without a read-write descriptor, a fill of whole pages beyond the size succeeds too.
 
 ## Tests
 
-That seed is an expected failure in `MountSimulation.GivesOnlyRightAnswersDuringResizes`.
+`AFaultSucceedsAfterATruncationWhoseReturnWasNotObserved`.
+`AFaultSucceedsAfterSuchATruncationFromAnotherPidNamespace` is the expected failure, and the random seeds
+excuse exactly that refusal.
+
+## Cost
+
+None.
+
+## What remains
+
+Threads outside the daemon's PID namespace. `fuse_do_setattr` sends nothing after it has truncated the
+pages, and `fuse_get_req` gives all such threads the id 0, so no later request proves that this one has
+returned. A wrong guess would leave zeroed pages in the cache, so the error stays.

@@ -1,0 +1,33 @@
+# Bug 420: a failed direct write truncates another mount's appends
+
+Status: partly fixed.
+
+Found by a developer (a model) who read the kernel's source.
+
+## Symptom
+
+An `io_submit` write failed with `EFAULT`, and the file lost a concurrent append of another mount.
+
+## Cause
+
+After a failed extending write, `fuse_direct_IO` sends a SETATTR with the kernel's size, which may be
+outdated.
+
+## Fix
+
+The daemon refuses a truncation to such a size if its thread is in a write, if that thread's last WRITE
+has failed, or if it has not sent the GETXATTR that precedes each real truncation. The kernel ignores the
+error.
+
+## Tests
+
+`test_failed_asynchronous_write_removes_no_concurrent_append`.
+
+## Cost
+
+One read of `/proc` for a truncation to an outdated size.
+
+## What remains
+
+A thread outside the daemon's PID namespace whose write fails without a request, as with an invalid
+buffer. Its SETATTR equals that of an `ftruncate`.
