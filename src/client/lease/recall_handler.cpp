@@ -245,6 +245,9 @@ void RecallHandler::recall_held_space(ShardId shard_id) {
     for (const KeyRange& range : ranges) {
       space_recall_ids_.erase(range.begin.inode_id);
     }
+    if (!ranges.empty()) {
+      session_.context.runtime.post_task(lifetime_.guard_callback(session_.retry_all_operations));
+    }
   });
   if (ranges.empty() || session_.upper_cache == nullptr ||
       !session_.upper_cache->write_back_ranges(ranges, on_done)) {

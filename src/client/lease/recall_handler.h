@@ -45,6 +45,8 @@ class RecallHandler {
   void receive_recall(ShardId shard_id, const proto::Recall& recall);
   // Makes the upper cache give up the space that it holds on the shard, which repeats its recall.
   void recall_held_space(ShardId shard_id);
+  // The waiting operations are retried after each such recall.
+  [[nodiscard]] bool is_recalling_held_space() const { return !space_recall_ids_.empty(); }
   // Call it when the result of `should_defer` may have changed.
   void start_ready_recalls();
   // Whether a recall of the object is waiting for the write-back of the upper cache.

@@ -180,7 +180,12 @@ Result<void> OperationAttempt::adjust_page_reservation(Inode& inode, uint64_t si
   SpacePlan plan(session_->blocks, inode);
   plan.add_pages(file_bytes / kBlockBytes, size_bytes);
   const ShardCost need = plan.get_needed_space();
-  RETURN_IF_ERROR(wait_for_space({&need, 1}));
+  if (Result<void> result = wait_for_space({&need, 1}); !result) {
+    // The overdraft covers a store to that page.
+    const bool is_covered = result.error().code == std::errc::no_space_on_device &&
+                            session_->grants.has_overdraft(need.shard_id);
+    return is_covered ? Result<void>() : result;
+  }
   plan.update_pages(session_->grants);
   return {};
 }
@@ -236,7 +241,9 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
     }
     // In a cut, a download would complete only after the end of the session.
     if (options.is_write_back && session_->lease.is_renewal_overdue()) {
-      for (const BlockRun& run : std::exchange(runs, {})) {
+      const absl::InlinedVector<BlockRun, 2> partial_runs = runs;
+      runs.clear();
+      for (const BlockRun& run : partial_runs) {
         (session_->blocks.has_blocks(*inode, run) ? runs : unloaded_runs).push_back(run);
       }
     }
