@@ -164,6 +164,17 @@ Result<uint64_t> OperationAttempt::get_remaining_reservation(const Inode& inode,
          });
 }
 
+// The shard does not wait for the pages of the session that it refuses, so the second request does.
+// But their release can depend on a call on a file that has reserved pages itself.
+Result<void> OperationAttempt::wait_for_held_space(const Inode& inode) {
+  if (inode.page_reservation || !state_.space_request || !state_.space_request->error ||
+      state_.space_refusal_count != 0 || !session_->recalls.is_recalling_held_space()) {
+    return {};
+  }
+  depends_on_other_clients_ = true;
+  return wait_for_retry();
+}
+
 // An extension lengthens the last page of the file.
 Result<void> OperationAttempt::adjust_page_reservation(Inode& inode, uint64_t size_bytes) {
   const uint64_t file_bytes = inode.status.size_bytes();
@@ -275,6 +286,7 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   plan.add_write({offset, end_offset});
   ShardCost need = plan.get_needed_space();
   need.may_overdraw = options.is_write_back;
+  RETURN_IF_ERROR(wait_for_held_space(*inode));
   RETURN_IF_ERROR(wait_for_space({&need, 1}));
   plan.update_pages(session_->grants);
   const std::array costs = {plan.get_charge()};
@@ -350,6 +362,7 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
   const Space reservation = get_reservation_cost(status) - get_reservation_cost(inode->status);
   const std::array<ShardCost, 1> costs = {
       {{get_shard_id(inode_id), zeroing.get_growth() + reservation, reservation.bytes}}};
+  RETURN_IF_ERROR(wait_for_held_space(*inode));
   RETURN_IF_ERROR(wait_for_space(costs));
 
   check.record_new_size(*inode, std::max(status.size_bytes(), options.keeps_size ? 0 : range.end));

@@ -277,12 +277,6 @@ Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs) 
   if (previous && !previous->is_finished()) {
     return wait_for_retry();
   }
-  // The shard does not wait for the pages of the session that it refuses. Their write-back must not
-  // wait for them either.
-  if (previous && previous->error && state_.space_refusal_count == 0 && !missing->may_overdraw &&
-      session_->recalls.is_recalling_held_space()) {
-    return wait_for_retry();
-  }
   if (previous && previous->error && ++state_.space_refusal_count > 1) {
     PROBE("client.no_space");
     return tl::unexpected(*previous->error);

@@ -103,6 +103,7 @@ class OperationAttempt final : public Operation {
   Result<void> wait_for_space(std::span<const ShardCost> costs);
   // Succeeds once the reserved pages of the file, if any, can still be written back after its size
   // has changed to `size_bytes`.
+  Result<void> wait_for_held_space(const Inode& inode);
   Result<void> adjust_page_reservation(Inode& inode, uint64_t size_bytes);
   // Succeeds once the result has the lengths of `run`. A call may ask for only one run.
   Result<const StoredLengthQuery*> wait_for_stored_lengths(const Inode& inode, const BlockRun& run);
