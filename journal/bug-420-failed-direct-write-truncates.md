@@ -15,9 +15,8 @@ outdated.
 
 ## Fix
 
-The daemon refuses a truncation to such a size if its thread is in a write, if that thread's last WRITE
-has failed, or if it has not sent the GETXATTR that precedes each real truncation. The kernel ignores the
-error.
+The daemon refuses a truncation to such a size if the system call or the kernel stack of its thread shows
+a write, or if that thread's last WRITE has failed. The kernel ignores the error.
 
 ## Tests
 
@@ -29,5 +28,6 @@ One read of `/proc` for a truncation to an outdated size.
 
 ## What remains
 
-A thread outside the daemon's PID namespace whose write fails without a request, as with an invalid
-buffer. Its SETATTR equals that of an `ftruncate`.
+A write that fails without a request, as with an invalid buffer, if the caller is untraceable, or if it
+uses io_uring and the daemon has no root. Its SETATTR equals that of an `ftruncate`. A case of that test
+is an expected failure. Requiring the GETXATTR that precedes each real truncation was written but not run.

@@ -189,7 +189,14 @@ bool Coherence::admit_page_requests(Drain& drain, InodeId inode_id) {
     return true;
   }
   if (drain.phase != Drain::Phase::kResizes) {
-    if (drain.restart_count == kMaxDrainRestartCount) {
+    // A fill on which an answered truncation sleeps would fail after another client's extension.
+    const auto resize = locked_resizes_.find(inode_id);
+    const bool blocks_truncation =
+        resize != locked_resizes_.end() && resize->second.attributes &&
+        has_held_request(inode_id, [&](const Request& fill) {
+          return fill.kind == RequestKind::kPageFill && fill.range.end > resize->second.size_bytes;
+        });
+    if (drain.restart_count >= (blocks_truncation ? 2 : 1) * kMaxDrainRestartCount) {
       PROBE("fuse.drain_restart_refused");
       return false;
     }

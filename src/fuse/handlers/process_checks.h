@@ -46,9 +46,6 @@ class ProcessChecks {
   [[nodiscard]] bool is_mappable_after_lost_lock(const FuseRequest& request,
                                                  uint64_t file_handle) const;
 
-  [[nodiscard]] std::vector<pid_t> list_read_write_openers(InodeId inode_id) const {
-    return handles_.list_read_write_openers(inode_id);
-  }
   [[nodiscard]] std::vector<uint64_t> list_execution_handles(InodeId inode_id) const {
     return handles_.list_handles(inode_id, FileUse::kExecute);
   }

@@ -288,7 +288,8 @@ SystemCall read_system_call(pid_t thread_id) {
   call.accepts_placeholder = call.is_stat || entry_call != nullptr || call.may_create_entry;
   call.data_change = is_worker ? DataChange::kUnknown : classify_data_change(call, *registers);
   call.is_write = call.data_change == DataChange::kAtOffset ||
-                  call.data_change == DataChange::kAppend || number == SYS_io_submit;
+                  call.data_change == DataChange::kAppend || number == SYS_io_submit ||
+                  stack.find("fuse_direct_IO") != std::string::npos;
   call.write_bytes = number == SYS_write || number == SYS_pwrite64 ? arguments[2] : 0;
   call.is_faulting = stack.find("handle_mm_fault") != std::string::npos;
   call.is_punching_pages = stack.find("fuse_file_fallocate") != std::string::npos &&
