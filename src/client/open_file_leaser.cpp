@@ -1,5 +1,6 @@
 #include "client/open_file_leaser.h"
 
+#include "model/range_map.h"
 #include "model/watch_update.h"
 
 namespace epochfs::client {
@@ -9,6 +10,7 @@ namespace {
 constexpr size_t kMaxOperationCount = 1024;
 // For all objects that the kernel knows, which must not overload the servers after a cut.
 constexpr size_t kMaxSpeculativeOperationCount = 32;
+constexpr size_t kMaxUpdateCount = 4;
 
 }  // namespace
 
@@ -25,6 +27,21 @@ OpenFileLeaser::OpenFileLeaser(Runtime& runtime, OperationQueue& operations,
     }
   }
   start_operations();
+  watched_ids_ = upper_cache.list_watched_inodes(kAllKeys);
+  std::erase_if(watched_ids_, [&](InodeId inode_id) { return upper_cache.is_file_open(inode_id); });
+  for (size_t count = 0; count < kMaxUpdateCount; ++count) {
+    update_next_directory();
+  }
+}
+
+// The updates since the expiry of the previous session are lost.
+void OpenFileLeaser::update_next_directory() {
+  if (!watched_ids_.empty()) {
+    const InodeId inode_id = watched_ids_.back();
+    watched_ids_.pop_back();
+    upper_cache_.apply_update(make_watch_update(inode_id, proto::WatchUpdate::KIND_ACCESS),
+                              lifetime_.guard_callback([this] { update_next_directory(); }));
+  }
 }
 
 OpenFileLeaser::~OpenFileLeaser() {

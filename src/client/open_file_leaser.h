@@ -20,12 +20,14 @@ class OpenFileLeaser {
 
  private:
   void start_operations();
+  void update_next_directory();
 
   Runtime& runtime_;
   OperationQueue& operations_;
   UpperCache& upper_cache_;
   size_t max_operation_count_;
   std::vector<InodeId> remaining_ids_;
+  std::vector<InodeId> watched_ids_;  // Not yet updated.
   std::map<InodeId, Client::OperationId> operation_ids_;
   Lifetime lifetime_;
 };

@@ -172,7 +172,6 @@ def expect_bug(number, strict=True):
     return pytest.mark.xfail(raises=pytest.fail.Exception, strict=strict, reason=f"bug {number}")
 
 
-@expect_bug(70)
 def test_paths_follow_a_move_during_an_expired_session(start_cluster):
     cluster = start_cluster(rtt="2ms", lease="4s")
     for name in ("old/build", "new/marker"):
@@ -180,11 +179,8 @@ def test_paths_follow_a_move_during_an_expired_session(start_cluster):
     with open_descriptor(cluster.mounts[1] / "old/build", os.O_PATH) as watcher:
         with pause_mount(cluster, "mount-1"):
             (cluster.mounts[0] / "old/build").rename(cluster.mounts[0] / "new/build")
-        first_path = get_kernel_path(watcher)
         os.stat("../marker", dir_fd=watcher)
         assert get_kernel_path(watcher) == str(cluster.mounts[1] / "new/build")
-        if first_path != get_kernel_path(watcher):
-            pytest.fail(f"the path was {first_path} before the path walk")
 
 
 @expect_bug(52, strict=False)
@@ -212,7 +208,6 @@ def test_a_chown_reaches_a_file_that_has_only_an_o_path_descriptor(directories):
 
 
 @needs_root
-@expect_bug(69)
 def test_an_exchange_of_directories_keeps_the_mounts_beneath_them(directories, tmp_path):
     (tmp_path / "marker").touch()
     for name in "ab":
@@ -229,5 +224,17 @@ def test_an_exchange_of_directories_keeps_the_mounts_beneath_them(directories, t
         assert ctypes.CDLL(None).renameat2(-1, paths[0], -1, paths[1], RENAME_EXCHANGE) == 0
         output = process.communicate(b"\n", timeout=TIMEOUT_SECONDS)[0]
     assert process.returncode == 0
-    if output.count(b"marker") != 2:
-        pytest.fail(f"a mount is detached: {output!r}")
+    assert output.count(b"marker") == 2
+
+
+@expect_bug(70)
+def test_a_move_reaches_a_mount_whose_session_has_expired(start_cluster):
+    cluster = start_cluster(servers=1, rtt="2ms", lease="4s")
+    (cluster.mounts[0] / "old").mkdir()
+    with open_descriptor(cluster.mounts[1] / "old", os.O_PATH) as watcher:
+        with pause_mount(cluster, "mount-1"):
+            (cluster.mounts[0] / "old").rename(cluster.mounts[0] / "new")
+            first_path = get_kernel_path(watcher)
+        wait_until(lambda: get_kernel_path(watcher) == str(cluster.mounts[1] / "new"))
+    if first_path.endswith("old"):
+        pytest.fail("the path was old until the next session")

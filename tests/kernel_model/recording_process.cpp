@@ -143,7 +143,8 @@ bool RecordingProcess::finish_call(Call call, const Result<Value>& result,
   } else if (error != 0) {
     ++get_probe_counter(fmt::format("error.{}", strerrorname_np(error)));
     const bool is_explained =
-        !mount_.is_running() || (error == EINTR && thread.signal == Signal::kFatal) ||
+        !mount_.is_running() ||
+        ((error == EINTR || error == ECANCELED) && thread.signal == Signal::kFatal) ||
         (error == ENOSPC && state_.may_lack_space && (is_mapping || !call.writes.empty())) ||
         result.error().message == kAmbiguousWriteMessage ||
         result.error().message == kUnannouncedWriteMessage ||

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -23,7 +24,9 @@ struct AccessUpdate : Request {
   TimePoint deadline;  // `on_done` runs then even if the update is incomplete.
   std::map<std::pair<InodeId, InodeId>, NameSearch> name_searches;  // By parent and child.
   std::string last_path;                                            // The daemon has looked it up.
-  bool is_walking = false;
+  std::optional<TimePoint> walk_start_time;  // While the daemon looks up a path.
+  InodeId displaced_id = 0;                  // See displace_directory.
+  bool has_displaced_directory = false;
   bool is_path_current = false;
 };
 

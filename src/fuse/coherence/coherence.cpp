@@ -83,8 +83,12 @@ void Coherence::hold_request(Request& request) {
     return;
   }
   ++held_request_count_;
+  request.is_held_own_request = is_own_request(request);
+  held_own_request_count_ += request.is_held_own_request ? 1 : 0;
   if (request.file_handle == 0 && request.file_id == 0) {  // It may hold a directory's lock.
-    hold_start_times_.emplace(request.arrival_sequence, poll_clock_);
+    if (!request.is_access_update) {                       // It holds no lock.
+      hold_start_times_.emplace(request.arrival_sequence, poll_clock_);
+    }
   }
   track_request(request);
 }
@@ -142,6 +146,7 @@ void Coherence::finish_request(Request& request, std::errc code) {
   }
   hold_start_times_.erase(request.arrival_sequence);
   held_request_count_ -= request.is_held ? 1 : 0;
+  held_own_request_count_ -= request.is_held_own_request ? 1 : 0;
   watcher_wait_count_ -= request.waits_for_watchers ? 1 : 0;
   const bool was_tracked = std::exchange(request.is_tracked, false);
   if (was_tracked) {

@@ -117,11 +117,12 @@ class Coherence final : public client::UpperCache {
   // Watches; see watches.cpp.
   [[nodiscard]] std::vector<InodeId> list_watched_inodes(const KeyRange& range) override;
   bool apply_update(const proto::WatchUpdate& update, const Task& on_done) override;
-  // Adds the inode to `request.watched_ids` if another client watches it. Call it in the attempt
-  // that changes its owner or path.
+  // Call it in the attempt that changes the owner or path of the inode.
   void record_watchers(Request& request, InodeId inode_id);
   // Reports that the reply to an applied mutation waits for those clients.
   void start_watcher_wait(Request& request, const NamesByDirectory& changed_names);
+  // Reports that a request fails although its mutation is applied.
+  void record_cancelled_change(const Request& request);
 
   // Attributes; see attributes.cpp.
   Result<AttributeReply> get_attributes(Request& request, client::Operation& operation,
@@ -467,6 +468,7 @@ class Coherence final : public client::UpperCache {
   // watches.cpp
   [[nodiscard]] bool needs_watch(InodeId inode_id);
   [[nodiscard]] TimePoint get_update_deadline() const;
+  void update_unless_idle(InodeId inode_id, const Task& on_done);
   void update_access(InodeId inode_id, const Task& on_done);
   void run_access_update(const std::shared_ptr<AccessUpdate>& update);
   Result<void> advance_access_update(AccessUpdate& update, client::Operation& operation);
@@ -487,6 +489,10 @@ class Coherence final : public client::UpperCache {
   // watched_paths.cpp
   Result<void> follow_missed_move(Request& request, const client::InodeView& view);
   Result<void> update_path(AccessUpdate& update, client::Operation& operation);
+  Result<void> displace_directory(AccessUpdate& update, client::Operation& operation,
+                                  const std::string& path);
+  tl::unexpected<Error> walk_path(
+      AccessUpdate& update, std::string path, const Task& on_done = [] {});
   Result<std::string> find_current_path(AccessUpdate& update, client::Operation& operation);
   Result<std::string> find_current_name(AccessUpdate& update, client::Operation& operation,
                                         InodeId parent_id, InodeId directory_id);
@@ -494,6 +500,7 @@ class Coherence final : public client::UpperCache {
   // temporary_names.cpp
   void refresh_attributes(InodeId inode_id, pid_t thread_id, const KernelAttributes& expected,
                           const Kernel::AttributeCallback& on_done, const Task& on_returned);
+  std::string add_temporary_name(InodeId inode_id);
   void open_temporary_name(InodeId inode_id, std::function<void(const Task& close_path)> on_done);
 
   // names.cpp
@@ -715,10 +722,13 @@ class Coherence final : public client::UpperCache {
   std::deque<InodeId> orphan_ids_;  // Directories to look up. The lookup of the first is running.
   std::map<InodeId, std::vector<Task>> thread_scan_tasks_;  // They follow the next scan.
   std::vector<RequestPointer> drain_waiters_;
+  std::vector<RequestPointer> walk_waiters_;
   std::vector<RequestPointer> polled_requests_;
 
   uint64_t last_sequence_ = 0;  // Numbers requests, replies, invalidations and page jobs.
   uint64_t held_request_count_ = 0;
+  uint32_t walk_count_ = 0;  // The updates that are looking up a path.
+  uint32_t held_own_request_count_ = 0;
   uint32_t watcher_wait_count_ = 0;  // The requests with `waits_for_watchers`.
   // On `poll_clock_` and by arrival sequence, for those of them that wait at no fence.
   absl::btree_map<uint64_t, Duration> hold_start_times_;

@@ -215,6 +215,27 @@ absl::btree_set<InodeId> InodeTable::list_subtree_ids(const absl::btree_set<Inod
   return inode_ids;
 }
 
+std::vector<UnusedInode> InodeTable::list_idle_subtree(InodeId directory_id) {
+  constexpr size_t kMaxInodeCount = 4096;
+  std::vector<UnusedInode> subtree{{.inode_id = directory_id}};
+  const auto add_child = [&](InodeId parent_id, std::string_view, const auto& cached) {
+    if (cached->child_id != 0 && inodes_.has_value(cached->child_id) &&
+        !has_other_parent(cached->child_id, parent_id)) {
+      subtree.push_back({.inode_id = cached->child_id});
+    }
+  };
+  for (size_t index = 0; index < subtree.size(); ++index) {
+    const InodeId inode_id = subtree[index].inode_id;
+    if (subtree.size() > kMaxInodeCount || find_inode(inode_id)->open_count != 0 ||
+        is_directory_open(inode_id) ||
+        names_.update_names(make_object_range(inode_id), add_child, kMaxInodeCount)) {
+      return {};
+    }
+  }
+  std::ranges::reverse(subtree);
+  return subtree;
+}
+
 std::optional<std::string> InodeTable::find_path(InodeId inode_id) {
   std::string path;
   InodeId directory_id = inode_id;

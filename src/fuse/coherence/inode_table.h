@@ -130,6 +130,9 @@ class InodeTable {
   [[nodiscard]] std::vector<InodeId> list_path_ids(InodeId directory_id) const;
   // Returns the known inodes among `top_ids`, and those that may have a dentry beneath one of them.
   [[nodiscard]] absl::btree_set<InodeId> list_subtree_ids(const absl::btree_set<InodeId>& top_ids);
+  // Returns the directory and the known inodes beneath it, children first. Returns none if one of
+  // them is open, or if the subtree has too many names.
+  [[nodiscard]] std::vector<UnusedInode> list_idle_subtree(InodeId directory_id);
   // Returns the path of the inode's newest dentry, without a leading slash.
   [[nodiscard]] std::optional<std::string> find_path(InodeId inode_id);
 

@@ -75,8 +75,10 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   bool has_lost_reservation = false;  // Write-backs of its file fail until its pages are dropped.
   bool follows_lookups = false;       // Until this change is answered, its inode gets no timeout.
   std::optional<DataChange> data_change;  // Of the call that this GETXATTR announces.
-  std::vector<InodeId> watched_ids;  // Other clients must get its change of these before the reply.
+  std::vector<InodeId> changed_ids;       // It changes their owners or paths.
+  bool has_watchers = false;              // Other clients must get that change before the reply.
   bool has_followed_move = false;
+  bool is_held_own_request = false;
   bool waits_for_watchers = false;
   bool is_access_update = false;      // It is an AccessUpdate, and does not come from the kernel.
   bool may_be_misplaced = false;      // That call may append at an outdated size.

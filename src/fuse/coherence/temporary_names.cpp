@@ -55,11 +55,16 @@ void Coherence::refresh_attributes(InodeId inode_id, pid_t thread_id,
       });
 }
 
+std::string Coherence::add_temporary_name(InodeId inode_id) {
+  std::string name = fmt::format("{}{}", kTemporaryNamePrefix, ++last_sequence_);
+  temporary_names_[name] = inode_id;
+  return name;
+}
+
 void Coherence::open_temporary_name(InodeId inode_id,
                                     std::function<void(const Task& close_path)> on_done) {
   PROBE("fuse.temporary_name");
-  const std::string name = fmt::format("{}{}", kTemporaryNamePrefix, ++last_sequence_);
-  temporary_names_[name] = inode_id;
+  const std::string name = add_temporary_name(inode_id);
   const auto callback = std::make_shared<decltype(on_done)>(std::move(on_done));
   const auto finish_open = [this, name, callback](const Task& close_path) {
     temporary_names_.erase(name);

@@ -8,6 +8,12 @@
 #include "fuse/coherence/coherence.h"
 
 namespace epochfs::fuse {
+namespace {
+
+// Each blocked walk occupies a thread.
+constexpr uint32_t kMaxWalkCount = 32;
+
+}  // namespace
 
 // The kernel checks the permissions of a directory before it follows "..". So a path walk can wait
 // for a move that no update has reported, as after the expiry of a session.
@@ -34,25 +40,73 @@ Result<void> Coherence::follow_missed_move(Request& request, const client::Inode
 // Succeeds without a move if the directory has no path on this mount, or the credential may not
 // read it.
 Result<void> Coherence::update_path(AccessUpdate& update, client::Operation& operation) {
-  if (update.is_path_current || update.inode_id == root_id_) {
+  if (!update.is_path_current && update.inode_id != root_id_) {
+    Result<std::string> path = find_current_path(update, operation);
+    if (!path && path.error().code == client::kWouldBlock) {
+      return tl::unexpected(std::move(path.error()));
+    }
+    if (path && *path != update.last_path) {
+      if (walk_count_ >= kMaxWalkCount) {
+        return postpone_request(update, walk_waiters_);
+      }
+      RETURN_IF_ERROR(displace_directory(update, operation, *path));
+      PROBE("fuse.watched_directory_looked_up");
+      update.last_path = *path;
+      return walk_path(update, *std::move(path));
+    }
+  }
+  if (const InodeId displaced_id = std::exchange(update.displaced_id, 0); displaced_id != 0) {
+    post_task([this, displaced_id, resume = make_resume_task(update)] {
+      update_access(displaced_id, resume);
+    });
+    return tl::unexpected(Error{kPostponed});
+  }
+  return {};
+}
+
+// After an exchange, `path` has the dentry of the other directory. Its failed revalidation would
+// detach the mounts beneath it, so a lookup first moves it to a temporary name.
+Result<void> Coherence::displace_directory(AccessUpdate& update, client::Operation& operation,
+                                           const std::string& path) {
+  ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(update.inode_id));
+  const InodeId parent_id = access->parent_ids(0);
+  const size_t name_offset = path.rfind('/') + 1;
+  const InodeId other_id = inodes_.get_dentry_child(parent_id, path.substr(name_offset));
+  if (update.has_displaced_directory || other_id == 0 || other_id == update.inode_id ||
+      !inodes_.find_inode(other_id)->is_directory ||
+      inodes_.has_other_parent(other_id, parent_id) ||
+      !('/' + inodes_.find_path(other_id).value_or("")).ends_with('/' + path)) {
     return {};
   }
-  Result<std::string> path = find_current_path(update, operation);
-  if (!path && path.error().code == client::kWouldBlock) {
-    return tl::unexpected(std::move(path.error()));
+  const Result<const proto::Access*> other = operation.get_access(other_id);
+  if (!other && other.error().code == client::kWouldBlock) {
+    return tl::unexpected(other.error());
   }
-  if (!path || std::exchange(update.last_path, *path) == *path) {
+  if (!other || (*other)->parent_ids().empty()) {
     return {};
   }
-  PROBE("fuse.watched_directory_looked_up");
+  PROBE("fuse.directory_displaced");
+  update.has_displaced_directory = true;
+  update.displaced_id = other_id;
+  const std::string name = add_temporary_name(other_id);
+  return walk_path(update, path.substr(0, name_offset) + name,
+                   [this, name] { temporary_names_.erase(name); });
+}
+
+tl::unexpected<Error> Coherence::walk_path(AccessUpdate& update, std::string path,
+                                           const Task& on_done) {
   ++own_call_count_;
-  update.is_walking = true;
-  kernel_.look_up_path(*std::move(path), [this, &update, resume = make_resume_task(update)](
-                                             InodeId found_id, const Task& close_path) {
+  ++walk_count_;
+  update.walk_start_time = runtime_.get_time();
+  kernel_.look_up_path(std::move(path), [this, &update, on_done, resume = make_resume_task(update)](
+                                            InodeId found_id, const Task& close_path) {
     --own_call_count_;
-    update.is_walking = false;
+    --walk_count_;
+    update.walk_start_time.reset();
     update.is_path_current = found_id == update.inode_id;
     close_path();
+    on_done();
+    resume_requests(walk_waiters_);
     resume();
   });
   return tl::unexpected(Error{kPostponed});

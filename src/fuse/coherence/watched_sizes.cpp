@@ -30,6 +30,9 @@ void Coherence::update_size(InodeId inode_id, const Task& on_done) {
 void Coherence::apply_committed_size(InodeId inode_id, uint64_t read_sequence, const Task& on_done,
                                      const proto::Status* status) {
   KernelInode* inode = inodes_.find_inode(inode_id);
+  if (status == nullptr) {
+    update_access(inode_id, [] {});  // The check of a restricted credential's path needs a recall.
+  }
   if (inode == nullptr || status == nullptr || inode->has_pages) {
     on_done();  // A page was filled at the current size.
     return;

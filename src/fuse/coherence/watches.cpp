@@ -17,6 +17,10 @@ namespace {
 
 // At this interval, an update checks whether it may be waiting for the call that waits for it.
 constexpr Duration kDeadlockPollInterval = std::chrono::milliseconds(200);
+// After this long, a path walk counts as blocked by another held request, if there is one.
+constexpr Duration kWalkTimeout = std::chrono::seconds(2);
+// An update acquires no lease if the FORGET of its directory arrives within this time.
+constexpr Duration kForgetDelay = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -45,7 +49,7 @@ bool Coherence::apply_update(const proto::WatchUpdate& update, const Task& on_do
     } else if (update.kind() == proto::WatchUpdate::KIND_SIZE) {
       update_size(update.inode_id(), on_done);
     } else {
-      update_access(update.inode_id(), on_done);
+      update_unless_idle(update.inode_id(), on_done);
     }
   });
   return true;
@@ -57,6 +61,26 @@ bool Coherence::apply_update(const proto::WatchUpdate& update, const Task& on_do
 TimePoint Coherence::get_update_deadline() const {
   return runtime_.get_time() +
          std::max(client_->get_remaining_lease_duration(), write_back_margin_);
+}
+
+// From Linux 6.18 on, the kernel can forget a directory that nothing uses, which ends its watch.
+void Coherence::update_unless_idle(InodeId inode_id, const Task& on_done) {
+  const KernelInode& inode = *inodes_.find_inode(inode_id);
+  if (!inode.is_reported) {
+    on_done();
+    return;
+  }
+  std::vector<UnusedInode> subtree;
+  if (inode.is_directory && inode_id != root_id_) {
+    subtree = inodes_.list_idle_subtree(inode_id);
+  }
+  if (subtree.empty()) {
+    update_access(inode_id, on_done);
+    return;
+  }
+  kernel_.release_inodes(std::move(subtree));
+  runtime_.start_timer(kForgetDelay,
+                       lifetime_.guard_callback([=, this] { update_access(inode_id, on_done); }));
 }
 
 void Coherence::update_access(InodeId inode_id, const Task& on_done) {
@@ -99,14 +123,22 @@ Result<void> Coherence::advance_access_update(AccessUpdate& update, client::Oper
 }
 
 // A call that waits for watchers holds locks in its kernel. Two of them on different mounts could
-// each block the path walk for which the other waits. That walk then continues after the answer.
+// each block the path walk for which the other waits, and so can any call that waits for a cut
+// office. That walk then continues after the answer.
 void Coherence::poll_access_update(const std::shared_ptr<AccessUpdate>& update) {
   if (!update->on_done) {
     return;
   }
   runtime_.start_timer(kDeadlockPollInterval, lifetime_.guard_callback([this, update] {
-    if (update->on_done && (runtime_.get_time() >= update->deadline ||
-                            (watcher_wait_count_ != 0 && update->is_walking))) {
+    const TimePoint now = runtime_.get_time();
+    if (update->walk_start_time && held_own_request_count_ != 0) {
+      update->walk_start_time = now;  // It may be waiting for a lease instead of a lock.
+    }
+    const bool is_blocked =
+        update->walk_start_time && held_request_count_ > walk_count_ &&
+        now >= *update->walk_start_time +
+                   (watcher_wait_count_ != 0 ? 2 * kDeadlockPollInterval : kWalkTimeout);
+    if (update->on_done && (is_blocked || now >= update->deadline)) {
       PROBE("fuse.update_answered_early");
       answer_access_update(*update);
     }
@@ -122,9 +154,10 @@ void Coherence::answer_access_update(AccessUpdate& update) {
 
 // Each attempt may be the one that applies the mutation, and holds the exclusive lease.
 void Coherence::record_watchers(Request& request, InodeId inode_id) {
-  if (client_->has_watchers(inode_id) && std::ranges::count(request.watched_ids, inode_id) == 0) {
-    request.watched_ids.push_back(inode_id);
+  if (std::ranges::count(request.changed_ids, inode_id) == 0) {
+    request.changed_ids.push_back(inode_id);
   }
+  request.has_watchers |= client_->has_watchers(inode_id);
 }
 
 // Other mounts see the change before this kernel gets the reply, so it must not answer from its
@@ -133,12 +166,31 @@ void Coherence::start_watcher_wait(Request& request, const NamesByDirectory& cha
   PROBE("fuse.call_waits_for_watchers");
   request.waits_for_watchers = true;
   ++watcher_wait_count_;
-  for (const InodeId inode_id : request.watched_ids) {
+  for (const InodeId inode_id : request.changed_ids) {
     invalidate_attributes(inode_id);
   }
   for (const auto& [directory_id, names] : changed_names) {
     fence_directory(directory_id, names);
   }
+}
+
+// The kernel gets an error, so it lacks the change like that of a watcher.
+void Coherence::record_cancelled_change(const Request& request) {
+  post_task([this, inode_ids = request.changed_ids, file_id = request.file_id,
+             has_watchers = request.has_watchers] {
+    if (has_watchers) {
+      client_->run_operation([inode_ids](client::Operation& operation) {
+        std::ignore = operation.update_watchers(inode_ids);
+      });
+    }
+    for (const InodeId inode_id :
+         inode_ids.empty() && file_id != 0 ? std::vector{file_id} : inode_ids) {
+      if (KernelInode* inode = inodes_.find_inode(inode_id)) {
+        inode->are_permissions_confirmed &= inode_ids.empty();
+      }
+      update_access(inode_id, [] {});
+    }
+  });
 }
 
 }  // namespace epochfs::fuse

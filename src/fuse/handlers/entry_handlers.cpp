@@ -145,12 +145,23 @@ void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, c
   get_adapter(handle).run_after_write_back(make_object_range(inode_id), link_request);
 }
 
+// After EINTR, the kernel would detach the mounts beneath the directory. The killed caller sees no
+// error.
+void keep_dentry_after_signal(FuseRequest& request, const EntryName& entry) {
+  InodeTable& inodes = get_adapter(request.handle).get_coherence().get_inodes();
+  if (const InodeId child_id = inodes.get_dentry_child(entry.parent_id, entry.name);
+      child_id != 0 && inodes.find_inode(child_id)->is_directory) {
+    request.reply_to_signal = [handle = request.handle] { fuse_reply_err(handle, ECANCELED); };
+  }
+}
+
 template <Result<void> (client::Operation::*Remove)(InodeId, std::string_view)>
 void handle_removal(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   get_adapter(handle).run_mutation(
       handle,
       [entry = EntryName{parent_id, name}](FuseRequest& request,
                                            client::Operation& operation) -> Result<void> {
+        keep_dentry_after_signal(request, entry);
         RETURN_IF_ERROR(recheck_access(request, operation, entry.parent_id, W_OK | X_OK));
         RETURN_IF_ERROR(recheck_paths(request, operation, {entry.parent_id}));
         enable_entry_rechecks(request, operation);
@@ -165,6 +176,8 @@ void handle_removal(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
 Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
                           const EntryName& source, const EntryName& target,
                           client::RenameMode mode) {
+  keep_dentry_after_signal(request, source);
+  keep_dentry_after_signal(request, target);
   RETURN_IF_ERROR(recheck_access(request, operation, source.parent_id, W_OK | X_OK));
   RETURN_IF_ERROR(recheck_access(request, operation, target.parent_id, W_OK | X_OK));
   RETURN_IF_ERROR(recheck_paths(request, operation, {source.parent_id, target.parent_id}));
@@ -173,10 +186,14 @@ Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
   RETURN_IF_ERROR(coherence.prepare_removal(request, operation, target.parent_id, target.name));
   RETURN_IF_ERROR(
       operation.rename_entry(source.parent_id, source.name, target.parent_id, target.name, mode));
-  const FuseRequest::Body reply = [=, &coherence](FuseRequest& current, client::Operation&) {
-    coherence.record_rename(current, source.parent_id, source.name, target.parent_id, target.name,
+  request.reply_to_signal = [=, &coherence, &request] {
+    coherence.record_rename(request, source.parent_id, source.name, target.parent_id, target.name,
                             mode == client::RenameMode::kExchange);
-    return reply_with_success(current);
+    fuse_reply_err(request.handle, 0);
+  };
+  const auto reply = [](FuseRequest& current, client::Operation&) {
+    current.reply_to_signal();
+    return Result<void>();
   };
   NamesByDirectory names{{source.parent_id, {source.name}}};
   names[target.parent_id].push_back(target.name);

@@ -201,7 +201,8 @@ Result<void> reply_to_temporary_name(const FuseRequest& request, InodeId inode_i
   FuseAdapter& adapter = get_adapter(request.handle);
   fuse_entry_param entry{.ino = adapter.get_channel().get_node_id(inode_id)};
   entry.attr.st_ino = inode_id;
-  entry.attr.st_mode = S_IFREG;
+  entry.attr.st_mode =
+      adapter.get_coherence().get_inodes().find_inode(inode_id)->is_directory ? S_IFDIR : S_IFREG;
   fuse_reply_entry(request.handle, &entry);
   return {};
 }

@@ -89,6 +89,7 @@ void RequestRunner::run_attempt(const FuseRequestPointer& request, client::Opera
   }
   request->is_replayed = operation.get_pending_mutation() != nullptr;
   const Result<void> result = request->body(*request, operation);
+  request->is_applied |= operation.get_pending_mutation() != nullptr;
   if (result) {
     finish_request(request);
   } else if (result.error().code == kPostponed) {
@@ -126,6 +127,9 @@ void RequestRunner::cancel_terminated_requests() {
     const auto& is_cancelled = request->is_cancelled_by_any_signal;
     if ((is_cancelled && is_cancelled()) || (status && status->has_fatal_signal)) {
       PROBE("fuse.request_interrupted");
+      if (request->is_applied) {
+        coherence_.record_cancelled_change(*request);
+      }
       fail_request(request, std::errc::interrupted);
     } else if (status || is_cancelled) {
       interrupt_timer_.start_once(kSignalPollInterval, [this] { cancel_terminated_requests(); });

@@ -47,6 +47,7 @@ struct FuseRequest : Request {
   client::Client::OperationId operation_id = 0;
   // Whether this attempt returns the result of a committed mutation. No check may fail it.
   bool is_replayed = false;
+  bool is_applied = false;  // Its mutation can take effect even if it is cancelled.
 };
 
 using FuseRequestPointer = std::shared_ptr<FuseRequest>;

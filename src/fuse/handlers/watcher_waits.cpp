@@ -6,17 +6,18 @@ namespace epochfs::fuse {
 
 Result<void> wait_for_watchers(FuseRequest& request, const NamesByDirectory& changed_names,
                                const FuseRequest::Body& reply) {
-  if (request.watched_ids.empty()) {
+  if (!request.has_watchers) {
     return {};
   }
+  request.is_applied = true;
   FuseAdapter& adapter = get_adapter(request.handle);
   adapter.get_coherence().start_watcher_wait(request, changed_names);
   // Runs as a task, because the body that it replaces must have returned.
   adapter.get_runtime().post_task([&adapter, reply, held = request.get_pointer()] {
     held->body = [reply](FuseRequest& current, client::Operation& operation) -> Result<void> {
-      if (!current.watched_ids.empty()) {
-        RETURN_IF_ERROR(operation.update_watchers(current.watched_ids));
-        current.watched_ids.clear();
+      if (current.has_watchers) {
+        RETURN_IF_ERROR(operation.update_watchers(current.changed_ids));
+        current.has_watchers = false;
       }
       return reply(current, operation);
     };

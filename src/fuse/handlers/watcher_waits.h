@@ -4,7 +4,7 @@
 
 namespace epochfs::fuse {
 
-// Must follow the mutation of `request`. If other mounts watch its `watched_ids`, this fails with
+// Must follow the mutation of `request`. If other mounts watch its `changed_ids`, this fails with
 // kPostponed, and `reply` answers the request once their kernels have the change.
 Result<void> wait_for_watchers(FuseRequest& request, const NamesByDirectory& changed_names,
                                const FuseRequest::Body& reply);
