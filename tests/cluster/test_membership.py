@@ -101,6 +101,7 @@ def test_server_with_an_extended_cluster_file_gets_no_replica(start_cluster):
             cluster.run_admin("add-server", new_address)
             assert any("was bootstrapped with server_count=1" in line for line in server.stderr)
             result = cluster.run_admin("status", "--json", "--wait=3s", check=False)
+            assert "changes are still in progress" in result.stderr and result.returncode == 1
             added = json.loads(result.stdout)["servers"][1]
         finally:
             server.kill()

@@ -50,7 +50,8 @@ bool exchange_cluster_map(const ShardNodeOptions& options, const proto::Message&
       spdlog::error(
           "this server cannot join the cluster, which was bootstrapped with server_count={} "
           "shard_count={}: {}. "
-          "Start it with the original cluster file and an empty data directory",
+          "If the other server is from before a restore, stop that one. Otherwise start this one "
+          "with the original cluster file and an empty data directory",
           map.bootstrap_server_count(), map.bootstrap_shard_count(), conflict);
       return true;
     }
