@@ -22,7 +22,7 @@ each whose position it lacks.
 
 ## What remains
 
-Such a copy still reads and fences those logs, so the saves of these sessions then wait for the datacenter.
+Such a copy still reads and fences those logs, until their clients [lift that](bug-511-restored-copy-fences-live-mount.md).
 Mounts and edges before 0.3.0 are not protected.
 
 ## Tests

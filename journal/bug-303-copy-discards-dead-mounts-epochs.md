@@ -27,6 +27,8 @@ space.
 The original must start before other sessions fill the edge's capacity, which is 8 GiB by default. Edges before 0.3.0
 discard at once.
 
+An edge keeps these logs if other files fill its disk. Its saves then wait for the datacenter, which loses nothing.
+
 ## Tests
 
 `tests/reproducers/operator/restored_copy_discards_epochs_of_dead_mount.py` was an expected failure, and passes. So do

@@ -140,6 +140,7 @@ class EdgeService final : public EdgeNode {
     }
     SessionLog& log = store_.find_or_create_log(key);
     EpochStore::advance_history_position(log, request.history_position());
+    store_.lift_fence(log, request.refuted_fence_id());
     peer.attached_log = &log;
     ++log.connection_count;
     log.sealed_sequence =
@@ -211,6 +212,7 @@ class EdgeService final : public EdgeNode {
       reply.mutable_edge_progress()->set_durable_sequence(log.get_durable_sequence());
       reply.mutable_edge_progress()->set_disk_id(store_.get_disk_id());
       reply.mutable_edge_progress()->set_is_fenced(log.is_fenced);
+      reply.mutable_edge_progress()->set_fence_id(log.is_fenced ? log.fence_id : 0);
       peer.connection->send_message(std::move(reply));
     };
     if (log.get_durable_sequence() == end_sequence) {

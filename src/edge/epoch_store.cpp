@@ -37,7 +37,7 @@ Sequence SessionLog::get_durable_sequence() const {
 }
 
 EpochStore::EpochStore(storage::AppendLog& log, EdgeNodeOptions options, uint64_t disk_id)
-    : append_log_(log), options_(std::move(options)), disk_id_(disk_id) {
+    : append_log_(log), options_(std::move(options)), disk_id_(disk_id), last_fence_id_(disk_id) {
   append_log_.replay_records(
       [this](Position position, std::string_view bytes) { replay_record(position, bytes); });
   for (auto& [key, session_log] : logs_) {
@@ -98,7 +98,17 @@ void EpochStore::advance_history_position(SessionLog& log, const proto::HistoryP
 }
 
 void EpochStore::fence_log(SessionLog& log) {
+  log.fence_id = ++last_fence_id_;
   if (!std::exchange(log.is_fenced, true)) {
+    write_state(log);
+  }
+}
+
+void EpochStore::lift_fence(SessionLog& log, uint64_t fence_id) {
+  if (log.is_fenced && !log.is_discarded && fence_id != 0 && fence_id == log.fence_id) {
+    end_retention(log);
+    log.retention_number = 0;
+    log.is_fenced = false;
     write_state(log);
   }
 }
@@ -112,6 +122,7 @@ void EpochStore::discard_log(SessionLog& log) {
 }
 
 void EpochStore::retain_log(SessionLog& log) {
+  log.fence_id = ++last_fence_id_;
   if (!log.is_discarded && !log.is_retained) {
     log.is_fenced = true;
     log.retention_number = retained_logs_.empty() ? 1 : retained_logs_.rbegin()->first + 1;
@@ -195,9 +206,9 @@ void EpochStore::replay_record(Position position, std::string_view bytes) {
   SessionLog& log = logs_[key];
   log.key = key;
   log.committed_sequence = std::max(log.committed_sequence, record.committed_sequence());
-  log.is_fenced |= record.is_fenced();
+  log.is_fenced = record.is_fenced() || log.is_discarded;
   log.is_discarded |= record.is_discarded();
-  log.retention_number = std::max(log.retention_number, record.retention_number());
+  log.retention_number = record.retention_number();
   advance_history_position(log, record.history_position());
   disk_id_ = record.disk_id() != 0 ? record.disk_id() : disk_id_;
   if (record.is_revoked()) {
@@ -224,6 +235,7 @@ void EpochStore::finish_replay(SessionLog& log) {
     entry = log.epochs.erase(entry);
   }
   log.synced_sequence = end_sequence;
+  log.fence_id = ++last_fence_id_;
   if (log.retention_number != 0 && !log.is_discarded) {
     begin_retention(log);
   }

@@ -51,6 +51,7 @@ struct SessionLog {
 
   // Lost in a restart.
   Sequence synced_sequence = 0;
+  uint64_t fence_id = 0;  // See EdgeProgress.
   // The lowest `sealed_sequence` of an attachment.
   std::optional<Sequence> sealed_sequence;
   // The store keeps the log while this is positive.
@@ -64,7 +65,8 @@ struct SessionLog {
 // are copied to its end, so no session can hold back the trimming.
 class EpochStore {
  public:
-  // Replays `log`, which must outlive this object. `disk_id` is used unless it stores one.
+  // Replays `log`, which must outlive this object. `disk_id` is random, and is used unless it
+  // stores one.
   EpochStore(storage::AppendLog& log, EdgeNodeOptions options, uint64_t disk_id);
 
   [[nodiscard]] uint64_t get_disk_id() const { return disk_id_; }
@@ -85,6 +87,8 @@ class EpochStore {
   // The next record of `log` stores it.
   static void advance_history_position(SessionLog& log, const proto::HistoryPosition& position);
   void fence_log(SessionLog& log);
+  // Ends the fence and the retention of `log`, unless it is discarded or has another fence by now.
+  void lift_fence(SessionLog& log, uint64_t fence_id);
   // Fences `log` and drops its epochs.
   void discard_log(SessionLog& log);
   // Fences `log`, and lets ensure_capacity discard it.
@@ -130,6 +134,7 @@ class EpochStore {
   storage::AppendLog& append_log_;
   const EdgeNodeOptions options_;
   uint64_t disk_id_;
+  uint64_t last_fence_id_;
   std::map<SessionLogKey, SessionLog> logs_;
   std::map<Position, LiveRecord> live_records_;
   std::set<std::pair<uint64_t, SessionLogKey>> retained_logs_;  // With their retention numbers.

@@ -158,6 +158,35 @@ TEST_F(EdgeTest, DiscardDropsTheEpochsAndKeepsTheFence) {
   EXPECT_FALSE(recover_log().is_complete);
 }
 
+TEST_F(EdgeTest, WriterCanLiftOnlyTheLatestFence) {
+  const auto refute_fence = [&](uint64_t fence_id) {
+    const auto writer = connect_peer(proto::ROLE_CLIENT, kWriterCredentialId);
+    proto::Message request;
+    request.mutable_edge_attach()->set_session_id(kSessionId);
+    request.mutable_edge_attach()->set_refuted_fence_id(fence_id);
+    writer->send_request(request);
+    return writer->wait_for_reply().edge_progress();
+  };
+  save_epochs(2);
+  recover_log();
+  const uint64_t first_fence_id = refute_fence(0).fence_id();
+  recover_log();
+  const proto::EdgeProgress progress = refute_fence(first_fence_id);
+  EXPECT_TRUE(progress.is_fenced());
+  restart_edge();
+  EXPECT_TRUE(refute_fence(progress.fence_id()).is_fenced());
+
+  const auto server = connect_peer(proto::ROLE_SERVER, 2);
+  server->send_discard(kWriterCredentialId, /*is_final=*/false);
+  world.run_for(seconds(1));
+  EXPECT_FALSE(refute_fence(refute_fence(0).fence_id()).is_fenced());
+  save_epochs(4);
+  restart_edge();
+  EXPECT_FALSE(refute_fence(0).is_fenced());
+  EXPECT_GT(edge->get_stored_bytes(), 4000);
+  EXPECT_EQ(recover_log().last_index, 4);
+}
+
 TEST_F(EdgeTest, WriterMayDiscardItsOwnLog) {
   const auto writer = save_epochs(5);
   writer->send_discard(kWriterCredentialId);

@@ -42,6 +42,9 @@ void EdgeStream::connect_to_edge() {
   if (const auto& position = context_.link.get_history_position()) {
     *request.mutable_history_position() = *position;
   }
+  if (lease_.is_confirmed_after(fence_time_)) {
+    request.set_refuted_fence_id(fence_id_);
+  }
   request.set_sealed_sequence(backlog_.get_sealed_sequence());
   connection_->send_message(std::move(message));
 }
@@ -120,6 +123,10 @@ EdgeStream::SharedAppend EdgeStream::build_append() const {
 }
 
 void EdgeStream::receive_message(const proto::Message& message) {
+  if (const uint64_t fence_id = message.edge_progress().fence_id();
+      std::exchange(fence_id_, fence_id) != fence_id) {
+    fence_time_ = context_.runtime.get_time();
+  }
   if (!message.has_edge_progress() || message.edge_progress().is_fenced()) {
     handle_failure(message.has_failure() ? message.failure().message() : "the session is fenced");
     return;

@@ -62,6 +62,8 @@ class EdgeStream {
   std::optional<Sequence> durable_sequence_;
   uint64_t credential_id_ = 0;
   uint64_t disk_id_ = 0;
+  uint64_t fence_id_ = 0;  // The latest that the edge has reported, first at `fence_time_`.
+  TimePoint fence_time_;
   bool is_edge_admitted_ = false;
   Sequence released_sequence_ = 0;  // Later epochs wait for send_epochs.
   Sequence sent_sequence_ = 0;

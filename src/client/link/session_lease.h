@@ -24,6 +24,10 @@ class SessionLease {
   [[nodiscard]] Duration get_remaining_duration() const;
   [[nodiscard]] bool is_valid() const { return is_valid_at(context_.runtime.get_time()); }
   [[nodiscard]] bool is_valid_at(TimePoint time) const { return time < get_deadline(); }
+  // Whether a renewal that was sent after `time` has found the session active.
+  [[nodiscard]] bool is_confirmed_after(TimePoint time) const {
+    return last_confirmed_time_ > time;
+  }
   // Whether a renewal is unanswered for half a period, and at most a quarter of the lease remains.
   [[nodiscard]] bool is_renewal_overdue() const { return is_overdue_ && !is_invalidated_; }
 
