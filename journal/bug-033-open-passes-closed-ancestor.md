@@ -48,7 +48,7 @@ relative path. A build pays one test of an empty table per request otherwise.
 
 A hidden caller's GETATTR, SETATTR or request for extended attributes is not checked while its object is open
 on that mount. The request equals that of `fstat`, `fchmod` or `fgetxattr`, which must succeed and which the
-kernel does not restart. The reads of a hidden user 0 are not checked either, because a real root would get
+kernel does not restart. Those of a hidden user 0 are never checked, because a real root would get
 `ESTALE` from a second closing. Threads of one user outside the daemon's PID namespace also share one check, because
 all have the thread id 0. Both need a walk that has passed the ancestor before the `chmod`, as the same race
 on ext4 does. `test_a_hidden_stat_of_an_open_file_shows_no_later_size` is an expected failure.

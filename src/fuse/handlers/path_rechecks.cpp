@@ -111,16 +111,18 @@ bool has_waited_during_recall(const FuseRequest& request, const PassedAncestor& 
 // Whether the kernel restarts the call of a request for `inode_id`.
 Result<bool> is_restartable(FuseRequest& request, InodeId inode_id,
                             const std::vector<PassedAncestor>& ancestors) {
+  // A real root passes each closed ancestor again, so a second one would fail its call.
+  if (request.caller.is_root() && !request.caller.is_inspectable()) {
+    return false;
+  }
   if (request.is_truncation) {
     return true;  // ftruncate names its file handle.
   }
   Coherence& coherence = get_coherence(request);
   ASSIGN_OR_RETURN(const SystemCall call, coherence.read_system_call(request));
   if (call.kind == SystemCallKind::kUnknown) {
-    // It may still be the fstat of an O_PATH descriptor, so the restart needs a race. A real root
-    // passes each closed ancestor again, so a second one would fail its stat.
-    return (request.kind == RequestKind::kMutation || !request.caller.is_root()) &&
-           !coherence.may_have_descriptor(inode_id) &&
+    // It may still be the fstat of an O_PATH descriptor, so the restart needs a race.
+    return !coherence.may_have_descriptor(inode_id) &&
            std::ranges::any_of(ancestors, [&](const PassedAncestor& ancestor) {
              return has_waited_during_recall(request, ancestor);
            });
