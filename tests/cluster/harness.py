@@ -37,12 +37,24 @@ def run_epochfs(
     return result
 
 
-def is_process_stopped(pid: int) -> bool:
+def read_thread_states(pid: int) -> set[str]:
     states = set()
     for task in os.listdir(f"/proc/{pid}/task"):
         with suppress(OSError), open(f"/proc/{pid}/task/{task}/stat") as file:
             states.add(file.read().rpartition(")")[2].split()[0])
-    return states <= {"T", "Z"}
+    return states
+
+
+def is_process_stopped(pid: int) -> bool:
+    return read_thread_states(pid) <= {"T", "Z"}
+
+
+def is_daemon_stopped(pid: int) -> bool:
+    """A thread that waits in the kernel for its own mount stays in state D until SIGCONT.
+
+    Once one thread has stopped, no other can return to user mode.
+    """
+    return read_thread_states(pid) - {"D", "Z"} == {"T"}
 
 
 def wait_until(predicate: Callable[[], object], timeout_seconds: float = 120) -> None:

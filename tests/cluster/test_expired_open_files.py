@@ -6,7 +6,7 @@ import signal
 import time
 
 import pytest
-from harness import run_epochfs, wait_until
+from harness import is_daemon_stopped, run_epochfs, wait_until
 from posix_support import add_mount, get_mount_status
 
 
@@ -20,6 +20,7 @@ def read_deleted_file(writer, reader, is_during_expiry):
         old_ids = (None, 0, status["session"]["session_id"])
         os.kill(status["daemon_pid"], signal.SIGSTOP)
         try:
+            wait_until(lambda: is_daemon_stopped(status["daemon_pid"]))
             (writer / "other").unlink()  # Waits for the expiry.
             if is_during_expiry:
                 (writer / "file").unlink()

@@ -76,10 +76,11 @@ def test_a_read_never_returns_a_file_that_a_returned_rename_has_replaced(hot_clu
         for number in range(40):
             content = f"{mount.name}:{number}"
             (mount / content).write_text(content)
+            end_times[content] = math.inf
             start_time = time.monotonic()
             (mount / content).rename(mount / "hot")
             end_times[content] = time.monotonic()
-            assert end_times.get((mount / "hot").read_text(), math.inf) > start_time
+            assert end_times[(mount / "hot").read_text()] > start_time
 
     with ThreadPoolExecutor() as pool:
         list(pool.map(replace_and_read, hot_cluster.mounts, timeout=TIMEOUT_SECONDS))

@@ -15,7 +15,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
-from harness import TIMEOUT_SECONDS, is_process_stopped, wait_until
+from harness import TIMEOUT_SECONDS, is_daemon_stopped, wait_until
 from posix_support import add_mount, expect_errno, get_mount_status, needs_root
 
 PAGE_BYTES = mmap.PAGESIZE
@@ -30,7 +30,7 @@ needs_x86_64 = pytest.mark.skipif(os.uname().machine != "x86_64", reason="uses c
 def pause_process(pid):
     os.kill(pid, signal.SIGSTOP)
     try:
-        wait_until(lambda: is_process_stopped(pid))
+        wait_until(lambda: is_daemon_stopped(pid))
         yield
     finally:
         os.kill(pid, signal.SIGCONT)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from differential_workload import encode_acl
-from harness import is_process_stopped, wait_until
+from harness import is_daemon_stopped, wait_until
 from posix_support import USER_ID, add_mount, get_mount_status, make_user_command, needs_root
 
 pytestmark = needs_root
@@ -87,7 +87,7 @@ def test_check_that_waits_for_the_acl_uses_no_old_attributes(start_cluster, tmp_
         daemon_id = get_mount_status(mount)["daemon_pid"]
         os.kill(daemon_id, signal.SIGSTOP)
         try:
-            wait_until(lambda: is_process_stopped(daemon_id))
+            wait_until(lambda: is_daemon_stopped(daemon_id))
             for opener in openers:
                 print(file=opener.stdin, flush=True)
             stacks = [Path(f"/proc/{opener.pid}/stack") for opener in openers]

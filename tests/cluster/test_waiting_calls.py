@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from conftest import run_cluster
-from harness import TIMEOUT_SECONDS, is_process_stopped, list_mount_points, wait_until
+from harness import TIMEOUT_SECONDS, is_daemon_stopped, list_mount_points, wait_until
 from posix_support import (
     USER_ID,
     get_mount_status,
@@ -219,8 +219,8 @@ def outputs(tmp_path_factory):
         cluster.signal_node("mount-1", signal.SIGSTOP)
         try:
             os.kill(hidden_process_id, signal.SIGSTOP)
-            wait_until(lambda: is_process_stopped(hidden_process_id))
-            wait_until(lambda: is_process_stopped(cluster.get_pid("mount-1")))
+            wait_until(lambda: is_daemon_stopped(hidden_process_id))
+            wait_until(lambda: is_daemon_stopped(cluster.get_pid("mount-1")))
             start_waiting_calls(
                 callers, [name for name in CASES if not CASES[name].kernel_function]
             )
