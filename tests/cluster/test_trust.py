@@ -54,9 +54,10 @@ def stop_mount(process):
 
 
 @pytest.fixture
-def workstation(start_cluster):
+def workstation(start_cluster, request):
     """A cluster, and the process of a mount at DIR/workstation that acts only for USER_ID."""
-    cluster = start_cluster(servers=3, mounts=1, rtt="2ms", lease="4s")
+    options = getattr(request, "param", {})
+    cluster = start_cluster(servers=3, mounts=1, rtt="2ms", lease="4s", **options)
     identity = ("--users", USER_ID, "--groups", USER_ID)
     issue_credential(cluster.directory / "authority", "alice", "--role", "client", *identity)
     mount = cluster.directory / "workstation"
@@ -162,6 +163,29 @@ def test_calls_below_a_closed_ancestor_fail(workstation):
 
         parent.chmod(0o755)
         assert (path / "new").read_text() == "secret"
+
+
+@needs_root
+@pytest.mark.parametrize("workstation", [{"capacity": "8MiB", "shards": 1}], indirect=True)
+def test_a_full_file_system_does_not_change_the_error_of_a_forbidden_call(workstation):
+    cluster, _ = workstation
+    mount = cluster.directory / "workstation"
+    create_owned(cluster.mounts[0] / "protected", 0, 0o755)
+    create_owned(cluster.mounts[0] / "secret", 0, 0o600, "data")
+    own = cluster.mounts[0] / "own"
+    create_owned(own, USER_ID, 0o755)
+    for size_bytes in (1 << 18, 1 << 12, 0):
+        with expect_errno(errno.ENOSPC):
+            for index in range(10_000):
+                (own / f"{size_bytes}-{index}").write_bytes(os.urandom(size_bytes))
+    with expect_errno(errno.ENOSPC):
+        for index in range(10_000):
+            os.link(own / f"{1 << 18}-0", own / str(index))
+
+    with expect_errno(errno.EACCES):
+        (mount / "protected" / ("x" * 255)).mkdir()
+    with expect_errno(errno.EPERM):
+        os.link(mount / "secret", mount / "own" / ("x" * 255))
 
 
 @needs_root

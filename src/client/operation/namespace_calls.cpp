@@ -189,11 +189,11 @@ Result<InodeView> OperationAttempt::create_object(InodeId parent_id, std::string
     state_.requests.push_back(session_->allocator.request_ids());
     return wait_for_retry();
   }
-  RETURN_IF_ERROR(wait_for_space(costs));
 
   ASSIGN_OR_RETURN(Inode* const parent, get_directory(parent_id));
   inherit_group(parent->access, access);
   RETURN_IF_ERROR(authorize_creation(session_->rights, parent->access, access));
+  RETURN_IF_ERROR(wait_for_space(costs));
   session_->allocator.consume_id(parent_id, options.type);
   Mutation mutation = begin_mutation(check, costs);
   Inode& inode = mutation.create_inode(*inode_id, std::move(access));
@@ -224,11 +224,11 @@ Result<InodeView> OperationAttempt::link_object(InodeId inode_id, InodeId parent
                       kMaxLinkCount);
   }
   const std::array<ShardCost, 1> costs = {{{get_shard_id(parent_id), get_entry_cost(name)}}};
-  RETURN_IF_ERROR(wait_for_space(costs));
 
   ASSIGN_OR_RETURN(Inode* const parent, get_directory(parent_id));
   RETURN_IF_ERROR(session_->rights.authorize_link(inode->access));
   RETURN_IF_ERROR(session_->rights.authorize_entry_change(parent->access));
+  RETURN_IF_ERROR(wait_for_space(costs));
   Mutation mutation = begin_mutation(check, costs);
   mutation.add_link(*parent, entry_name, *inode);
   return finish_mutation(mutation, *inode);
