@@ -294,6 +294,13 @@ fails_before_close = pytest.mark.xfail(
 )
 
 
+def load_page(mapping):
+    """Other threads run while the load waits for the daemon."""
+    content = ctypes.create_string_buffer(PAGE_BYTES)
+    LIBC.memcpy(content, (ctypes.c_char * PAGE_BYTES).from_buffer(mapping), PAGE_BYTES)
+    return content.raw
+
+
 @pytest.mark.parametrize("has_writer_exited", [True, pytest.param(False, marks=fails_before_close)])
 def test_mapping_matches_the_file_after_a_write_was_killed_without_a_request(
     shared_cluster, directories, has_writer_exited
@@ -309,7 +316,9 @@ def test_mapping_matches_the_file_after_a_write_was_killed_without_a_request(
             stdout=file,
             stderr=subprocess.PIPE,
         ) as writer,
+        ThreadPoolExecutor(1) as executor,
     ):
+        loader_state = Path(f"/proc/{executor.submit(threading.get_native_id).result()}/wchan")
         writer.stderr.read(1)
         assert mapping[:1] == b"."
         with ExitStack() as stack:
@@ -320,8 +329,10 @@ def test_mapping_matches_the_file_after_a_write_was_killed_without_a_request(
             wait_for_request(writer.pid)
             writer.kill()
             wait_until(lambda: "VmSize" not in Path(f"/proc/{writer.pid}/status").read_text())
-            early_content = mapping[:]
+            load = executor.submit(load_page, mapping)
+            wait_until(lambda: load.done() or "folio" in loader_state.read_text())
         writer.wait(TIMEOUT_SECONDS)
+        early_content = load.result()
         content = mapping[:] if has_writer_exited else early_content
         assert content == (directories[1] / "file").read_bytes()
         mapping[1:2] = b"s"
