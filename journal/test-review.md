@@ -1,0 +1,70 @@
+# Review of changed tests
+
+By a reviewer (a model) who wrote none of these changes. The verdicts come from reading the diffs and the tests at
+077e18c, unless a run is named.
+
+## Changes up to 0.2.0
+
+| Commit | Change | Verdict |
+|---|---|---|
+| fc365a8 | `AnEmptySubdirectoryOfAnotherOfficeDoesNotShareItsParent` gained a 40 s wait and four creates | **Weaker.** The first creates now wait for their commit, which the name denies. It hides a cost in speed, not a wrong answer. |
+| 3f304ae, 4288136 | `many_leases` never combines short release steps with idle downgrades | **Weaker**, but only for a step size that is not the default. The cost check is whole again. |
+| 2b1e4d0, 07a2aa2 | The promise checker accepts `ESTALE` and `SIGBUS` of an orphan | Sound: it needs the open inode, its removal elsewhere and a later session, and docs/guarantees.md allows the result. The histories that failed earlier were not checked again, so they remain failed runs. |
+| | Its writer ignores one `EIO` of `syncfs` and `fsync` after `recover` | Right for Linux, but too wide: it applies even if nothing was discarded. |
+| 2dc9bcf | A create with `ENOSPC` adds no name to the model | Sound. A refused name that appears now fails the audit. |
+| 327dae5 | Deltas under ThreadSanitizer | **Weaker** for races only: the path with missing bases still runs, but unsanitized. |
+| 03bc18e | The test of workers per CPU skips above a load of 2.5 per CPU | It matches the product's limit, but a loaded CI run does not test those workers. |
+| f5eeea6 | Blob reclamation gets 300 s | Sound. The size limit is unchanged, and no duration is promised. |
+| 0573b9a | Up to seven more seed groups may reach a probe | It hides no violation. A path can become eight times rarer unnoticed. |
+| aef5428, 55339f6 | A private cluster for a recall count; listings from snapshots | As strict, and stricter. |
+| 27bbf0e | `race:librocksdb.so` | **Too wide.** It also suppresses a caller's race if either stack has a RocksDB frame. |
+| bff4fe6 | Readers pause during a measured election | Sound. Three further failovers check the duration without the pause. |
+| ffd3957 | An orphan may have an unknown version | Sound. Its times and counts must still match a recorded state, and programs see no version. |
+| bb8ebd1 | An extra `msync` before a discarded store | Sound. A second store leaves the page dirty. |
+| c13ac0b, 82c24f0 | Waits in two client tests | They follow deliberate changes, and each commit adds a test of the new behavior. |
+| c1b8336 | A directed race assigns the kernel's size | Same assertions, but it no longer shows that real calls reach that state. |
+| 98b6b98 | Listings beside a writer | A stricter answer check. The limit of six round trips now omits the listing, which is the cost of that fix. |
+| cfb5d4e, da5a74b | Regression seeds | Not weaker, but any change of the schedule moves a seed off its race. |
+| 7a9302a | A directed test of link counts | Only added. |
+| | The simulator permits `EIO` for a name that an unreturned call changed | Sound. It applies only while that session has another loss. |
+| | Six [false failures](simulation.md) of the simulator | Five are sound. The sixth is `many_leases`, above. |
+| | Three [errors of the kernel model's checker](kernel-model.md) | Plausible by their descriptions: each is behavior of Linux. |
+| | The exclusions for seeds 393, 4110343 and 4119461 | **They excuse product faults**: lost stores on a full file system and beside a late truncation. That these seeds pass proves no fix. |
+
+7081d8a, which raises the idle memory estimate, was not measured again.
+
+## Later changes
+
+| Commit | Verdict |
+|---|---|
+| dbd3a0f | Stricter than its parent, which called the collector. Weaker than 0.2.0 in one respect: it does not show that an idle store reclaims space by itself. That is the collector's job, which `GarbageCollection` tests. |
+| aeb1a56 | Stricter. A run of its restricted calls on a full file system showed that it would fail at random on [bug 490](bug-490-forbidden-link-gives-enospc.md). It can also fail a correct system if the machine starves a daemon beyond its lease of 3 s, or if an error is noticed over 10 s after its fault. |
+| 4931558 | Stricter, and fixed seeds cannot fail at random. Its bound on the usage omits names and extended attributes, and it assumes a recovery in 2 s, so a new seed can fail falsely. |
+| 2e2a99b | Stricter. Its cluster tests depend on no timing. The test of reads beside renames accepted any content that nobody had written; it now fails on that. |
+
+## Excuses that no promise supports
+
+| Checker | Where | Still passes |
+|---|---|---|
+| Promises | `may_have_expired` | A loss or `EIO` after a pause or cut that is shorter than the lease, or in a history without recorded faults |
+| | `check_sharing_phase` | Every other error of a phase in which the mount was killed. Any `SIGBUS` or `ENOSPC` of a write during a fill, at any usage. |
+| | `check_usable_capacity` | `ENOSPC` below 80% beside any fault |
+| | `check_restricted_calls` | `ENOENT` of a forbidden call, even for an object that is never deleted |
+| | `clear_write_back_errors` | One `EIO` per save after a `recover` that discarded nothing |
+| | `Writer` and the readers | Errors of opening the root and of `choose_stream`, and any but `ENOSPC` of the first directory `fsync` |
+| Simulator | `is_loss_permitted` | A loss of unsaved mutations in any run without short isolations. Only `check_no_expiry` limits it. |
+| | `get_longest_outage` | The expiry of any client after one long outage of any node |
+| | `check_longest_wait` | Any wait in a run with a fault, however short |
+| Kernel model | `may_end_session` | In runs with long faults, an expiry or failed write-back on a mount that had none |
+| | `finish_call` | `ENOSPC` at any usage under a capacity, except of a removal. `EIO` or `ESTALE` on a descriptor that is older than an expiry, even without a loss. |
+| | `record_attributes` | Any link count, owner or ctime |
+| | `create_link` | `ENOENT` for a source that other calls may remove, without a check that one did |
+| | [What is not checked](../tests/kernel_model/README.md#what-is-not-checked) | Lost stores, zeros and old reads. These are documented, but break P1, P2 or P4. |
+
+## Races in the tests themselves
+
+- After `SIGSTOP`, tests waited until each thread of a daemon had state T. A thread that waits for its own mount stays in
+  state D. That was shown with a `mknod` that holds its directory across a cut. They now use `is_daemon_stopped`.
+- `test_expired_open_files.py` did not wait for the stop, so the daemon could still answer the recall.
+- The test of a killed `write` loaded from a mapping while its daemon was stopped. Without a cached page it hung, as one
+  run showed with an older binary. Another thread now makes the load.
