@@ -46,4 +46,5 @@ expected failure. `tests/participant/watch_test.cpp` covers the shard.
 ## Cost
 
 While another mount has a file open, each append or truncation takes three round trips, and a cut watcher delays one of
-them until its expiry. In a cut office such an append waits. Other files stay local. The records need format version 3.
+them until its expiry. In a cut office such an append waits. That is 140 ms at a round trip of 40 ms, for each request of a
+`write`. The kernel splits a cached `write` from untouched memory at each page, and 3 MiB then took 68 s at 10 ms. Other files stay local. The records need format version 3.

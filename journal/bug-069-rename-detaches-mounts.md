@@ -20,12 +20,8 @@ Those of bug 70: the dentry has moved when the rename returns.
 
 ## What remains
 
-- After `RENAME_EXCHANGE`, each new name is the other directory's old name. The first lookup therefore invalidates one of
-  them.
-- A lookup of the old name that starts before the rename has returned. It could only be answered with the old directory,
-  which other calls may already have seen under its new name.
+A lookup of the old name that starts before the rename has returned; see bug 500.
 
 ## Tests
 
 `tests/reproducers/mount/remote_rename_detaches_mounts_and_cwd.py` passes.
-`test_an_exchange_of_directories_keeps_the_mounts_beneath_them` in `tests/cluster/test_watches.py` is an expected failure.

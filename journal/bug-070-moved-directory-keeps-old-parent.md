@@ -18,7 +18,7 @@ A rename of a directory that another kernel knows returns once that daemon has l
 
 - That lookup needs the locks of both parents, whose holders may wait for the writer's leases. So the writer answers
   recalls while it waits, and fences the parents in its own kernel, which does not have the rename yet.
-- Two mounts that each wait in a rename hold the locks that the other's lookup needs. Such a mount answers within 200 ms,
+- Two mounts that each wait in a rename hold the locks that the other's lookup needs. Such a mount answers after 0.4 s,
   and continues the lookup. A cluster-wide lock that fails one of the renames was rejected, because programs do not expect
   that error.
 - The kernel checks a directory's permissions before it follows `..`. If that GETATTR finds another parent, it waits for the

@@ -1,0 +1,27 @@
+# Bug 392: a cut office delays directory renames in an unrelated tree
+
+Status: partly fixed.
+
+Found by an independent tester (a model).
+
+## Symptom
+
+While one `mv` on a watcher waited for a cut office, each move of a watched directory took a lease period, and `..`
+stayed old.
+
+## Cause
+
+That `mv` holds `s_vfs_rename_mutex`, without which `__d_unalias` moves no dentry to another parent.
+
+## Fix
+
+The watcher answers once its lookup has been blocked for 2 s beside a waiting call. The moves took at most 2.6 s.
+
+## What remains
+
+`..` and `getcwd` are old until the `mv` returns. Only failing that call would release the mutex. Delaying each path
+walk from the directory would stop programs that use neither the cut office nor `..`.
+
+## Tests
+
+`tests/reproducers/programs/cut_office_stalls_unrelated_directory_renames.py` is an expected failure.

@@ -1,0 +1,28 @@
+# Bug 504: a directory keeps its old path while its mount renames another one
+
+Status: partly fixed.
+
+Found by an independent tester (a model).
+
+## Symptom
+
+`getcwd` was old after another mount's rename had returned, without any fault.
+
+## Cause
+
+To avoid a deadlock, a watcher answered after 200 ms whenever one of its own calls waited for watchers, even if its
+lookup was only waiting for a lease.
+
+## Fix
+
+Only the time in which the daemon holds none of its own requests counts, and the limit is 0.4 s. The fix of bug 391
+also removes most such waits, and alone let the script pass.
+
+## What remains
+
+If both mounts move a directory that the other uses, each holds the lock that the other's lookup needs. One of them
+must return first, and `getcwd` is old until the other has.
+
+## Tests
+
+`tests/reproducers/programs/concurrent_renames_leave_old_parent.py` passes.
