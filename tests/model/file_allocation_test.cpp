@@ -73,7 +73,7 @@ TEST(FileAllocation, AReservationCoversEachUnwrittenBlockOnce) {
   set_file_size(status, 5 * kBlockBytes);
   const auto get_stored_length = [](uint64_t) { return kBlockBytes; };
   const auto reserve_blocks = [&](uint64_t begin, uint64_t end) {
-    add_reserved_range(status, {begin * kBlockBytes, end * kBlockBytes}, get_stored_length);
+    add_reserved_range(status, {begin * kBlockBytes, end * kBlockBytes}, {}, get_stored_length);
     return status.reserved_bytes();
   };
   EXPECT_EQ(reserve_blocks(0, 2), block_cost_bytes);
