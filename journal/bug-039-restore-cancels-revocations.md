@@ -1,6 +1,6 @@
 # Bug 39: a restore cancelled later revocations
 
-Status: fixed.
+Status: partly fixed.
 
 ## Found by
 

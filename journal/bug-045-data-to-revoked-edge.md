@@ -1,6 +1,6 @@
 # Bug 45: a cut mount sends data to a revoked edge
 
-Status: fixed.
+Status: partly fixed.
 
 ## Found by
 

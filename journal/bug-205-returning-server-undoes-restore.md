@@ -1,6 +1,6 @@
 # Bug 205: a server that returns after a restore erases later saves
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 

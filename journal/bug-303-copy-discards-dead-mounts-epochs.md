@@ -1,6 +1,6 @@
 # Bug 303: a restored copy discards the saved epochs of a mount that died before the backup
 
-Status: fixed.
+Status: partly fixed.
 
 ## Found by
 

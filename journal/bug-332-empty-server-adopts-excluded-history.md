@@ -1,6 +1,6 @@
 # Bug 332: an empty server adopts the history of an excluded one
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model) who tested the fix of [bug 205](bug-205-returning-server-undoes-restore.md).
 

@@ -1,6 +1,6 @@
 # Bug 340: a repeated `import` locks a group out of a directory
 
-Status: fixed.
+Status: partly fixed.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # Bug 369: overwrites fill a server's disk for good
 
-Status: fixed.
+Status: partly fixed.
 
 ## Found by
 
