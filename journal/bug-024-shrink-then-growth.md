@@ -22,6 +22,9 @@ write or a fill beyond the smaller size fails with `EIO`.
 A daemon without root now applies the smaller size itself; see [bug
 264](bug-264-unprivileged-read-past-end.md).
 
+A recall restarts up to eight times for a fill on which a local truncation sleeps. With four, seed
+6000000621 gave `EIO`.
+
 ## Tests
 
 The seeds of `kernel_model_test` pass. Two directed tests in `page_cache_race_test.cpp` mark the error as
@@ -36,3 +39,5 @@ A rare `EIO` or `SIGBUS` instead of a silent loss.
 That error. `truncate_inode_pages_range` sleeps on the page and clears it after the reply, so only a
 failed fill keeps it from being used. If the root directory of an unprivileged mount stays locked for 1 s,
 a caller still truncates the pages unobserved, so the model keeps `check.excluded_discard`.
+
+One of 3,000 seeds of the resize workload gave that `EIO`.

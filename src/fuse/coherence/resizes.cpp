@@ -14,6 +14,7 @@
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
 #include "fuse/process/thread_status.h"
+#include "system/thread_files.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -233,7 +234,12 @@ Result<void> Coherence::follow_page_truncation(Request& fill, const Resize& resi
   if (resize.thread_id != 0 && !kernel_.is_own_thread(resize.thread_id)) {
     ASSIGN_OR_RETURN(const SystemCall call, inspect_thread(fill, resize.thread_id));
     const std::optional<ThreadStatus> status = read_thread_status(resize.thread_id);
-    if (!status || (!status->is_runnable && !status->is_uninterruptible) || call.is_read ||
+    std::string wait_function;
+    system::open_thread_file(resize.thread_id, "wchan") >> wait_function;
+    const bool is_in_later_call = call.is_read ||
+                                  call.registers.starts_with('-') ||  // A page fault.
+                                  wait_function.starts_with("rwsem_down_write");
+    if (!status || (!status->is_runnable && !status->is_uninterruptible) || is_in_later_call ||
         (resize.kind == RequestKind::kMutation && call.is_write)) {
       PROBE("fuse.stalled_resize_has_returned");
       if (resize.is_applied) {

@@ -201,9 +201,9 @@ void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) 
       (thread_id == 0 ? adapter.may_have_changed_file(info->fh)
                       : is_exiting_by_signal(thread_id))) {
     PROBE("fuse.killed_process_drops_pages");
-    finish_flush = [&adapter, handle, inode_id, finish_flush] {
-      adapter.get_coherence().run_after_write_back(make_object_range(inode_id),
-                                                   defer_reply(handle, finish_flush));
+    // The request is not held, because the pending signal would cancel it before the drop.
+    finish_flush = [&adapter, inode_id, finish_flush] {
+      adapter.get_coherence().run_after_write_back(make_object_range(inode_id), finish_flush);
     };
   }
   // The kernel sends RELEASE only after the last READ of the handle.

@@ -34,6 +34,9 @@ std::optional<std::string> make_thread_file(const Thread& thread, std::string_vi
   if (name == "stack" && thread.has_visible_stack) {
     return thread.is_in_path_walk ? "fuse_permission\nlink_path_walk" : "fuse_simple_request";
   }
+  if (name == "wchan" && !thread.is_runnable && thread.wait_reason == "semaphore") {
+    return "rwsem_down_write_slowpath";
+  }
   if (name == "fdinfo/0") {
     return fmt::format("flags: 0{:o}\n", thread.descriptor_flags);
   }

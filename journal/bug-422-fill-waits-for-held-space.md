@@ -1,0 +1,22 @@
+# Bug 422: a fill on a full file system waits for ever
+
+Status: fixed.
+
+Found by the kernel model.
+
+## Cause
+
+The first fix of [bug 361](bug-361-read-of-holes-causes-enospc.md) let a fill wait for the release of held
+space. That waited for a refresh, which slept on the page of the fill.
+
+## Fix
+
+Only a write or `fallocate` of a file without reserved pages waits.
+
+## Tests
+
+Seeds 6000000338 and 6000000750 failed before and passed after.
+
+## Cost
+
+A call on a file with reserved pages can still get the early `ENOSPC` of that bug.
