@@ -74,23 +74,24 @@ bool is_range_unlocked(FuseAdapter& adapter, client::FileLock lock) {
 }
 
 // An append takes its offset from the kernel's size. Under a lock, that must include the changes of
-// the previous holder. A handled signal ends the wait only if an unlock undoes the call, which
-// `was_unlocked` means.
+// the previous holder. A handled signal ends the wait only if an unlock undoes the call.
 Result<void> confirm_locked_size(FuseRequest& request, client::Operation& operation,
                                  const client::FileLock& lock, bool was_unlocked) {
   FuseAdapter& adapter = get_adapter(request.handle);
-  if (!adapter.may_have_changed_file(lock.file_handle)) {
-    return {};
-  }
   if (!request.reply_to_signal) {
-    request.is_cancelled_by_any_signal = [was_unlocked,
+    const std::shared_ptr<const bool> is_revocable =
+        adapter.get_process_checks().get_lock_waiters().record_grant(lock.owner_id, was_unlocked);
+    request.is_cancelled_by_any_signal = [is_revocable,
                                           start_time = std::chrono::steady_clock::now()] {
-      return was_unlocked &&
+      return *is_revocable &&
              std::chrono::steady_clock::now() >= start_time + kUninterruptedDuration;
     };
-    request.reply_to_signal = [&adapter, lock, was_unlocked, handle = request.handle] {
-      fuse_reply_err(handle, was_unlocked && adapter.get_client().unlock_range(lock) ? EINTR : 0);
+    request.reply_to_signal = [&adapter, lock, is_revocable, handle = request.handle] {
+      fuse_reply_err(handle, *is_revocable && adapter.get_client().unlock_range(lock) ? EINTR : 0);
     };
+  }
+  if (!adapter.may_have_changed_file(lock.file_handle)) {
+    return {};
   }
   const Result<void> result =
       adapter.get_coherence().confirm_size(request, operation, lock.target.inode_id);

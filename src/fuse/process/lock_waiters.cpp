@@ -63,4 +63,14 @@ Deadlock LockWaiters::detect_deadlock(const client::Client& client, const client
   return Deadlock::kNone;
 }
 
+std::shared_ptr<const bool> LockWaiters::record_grant(uint64_t owner_id, bool was_unlocked) {
+  std::erase_if(latest_grants_, [](const auto& entry) { return entry.second.expired(); });
+  if (const std::shared_ptr<bool> previous = latest_grants_[owner_id].lock()) {
+    *previous = false;
+  }
+  auto is_revocable = std::make_shared<bool>(was_unlocked);
+  latest_grants_[owner_id] = is_revocable;
+  return is_revocable;
+}
+
 }  // namespace epochfs::fuse

@@ -4,6 +4,8 @@
 
 #include <cstdint>
 #include <list>
+#include <map>
+#include <memory>
 
 #include "client/client.h"
 
@@ -28,6 +30,9 @@ class LockWaiters {
   // See ClientCallbacks.
   [[nodiscard]] bool is_process_waiting(uint64_t owner_id) const;
 
+  // Returns whether an unlock undoes this grant, which a later grant to the owner makes false.
+  [[nodiscard]] std::shared_ptr<const bool> record_grant(uint64_t owner_id, bool was_unlocked);
+
  private:
   struct Waiter {
     client::FileLock lock;
@@ -35,6 +40,7 @@ class LockWaiters {
   };
 
   std::list<Waiter> waiters_;
+  std::map<uint64_t, std::weak_ptr<bool>> latest_grants_;  // By owner id.
 };
 
 }  // namespace epochfs::fuse
