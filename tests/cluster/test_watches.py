@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 import pytest
-from harness import TIMEOUT_SECONDS, wait_until
+from harness import TIMEOUT_SECONDS, is_daemon_stopped, wait_until
 from posix_support import USER_ID, needs_root
 
 RENAME_EXCHANGE = 2
@@ -24,6 +24,7 @@ def pause_mount(cluster, name):
     pid = cluster.get_pid(name)
     os.kill(pid, signal.SIGSTOP)
     try:
+        wait_until(lambda: is_daemon_stopped(pid))
         yield
     finally:
         os.kill(pid, signal.SIGCONT)

@@ -910,6 +910,27 @@ TEST_P(PageCacheRace, AWriteThatIsKilledWhileItWaitsForTheLeaseChangesNoPage) {
   cluster_.heal_all_cuts();
 }
 
+TEST_P(PageCacheRace, AReadThatIsPreemptedDuringAnExtensionReturnsNoPadding) {
+  start_thread(0ms, [&](Thread&) {
+    ASSERT_OK(truncate_file(file_, 1));
+    ASSERT_EQ(read_file(file_, 0, 3), "a");
+  });
+  join_threads();
+  const PagePointer page = file_.get_inode().pages.at(0);
+  const auto reference_count = page.use_count();
+  std::string data;
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = 500ms;
+    data = read_file(file_, 0, 3).value();
+  });
+  ASSERT_TRUE(
+      cluster_.get_world().run_until([&] { return page.use_count() > reference_count; }, 5s));
+  ASSERT_OK(remote_.write_file("/d/file", 1, "bb"));
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(stat_file(file_)); });
+  join_threads();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(data, testing::AnyOf("a", "abb")) << "bug 410", R"(a\0\0)");
+}
+
 TEST_P(PageCacheRace, AFaultSucceedsAfterATruncationWhoseReturnWasNotObserved) {
   EXPECT_TRUE(fault_after_unobserved_truncation(/*is_hidden=*/false));
 }
