@@ -197,10 +197,9 @@ void LeaseRelinquisher::downgrade_idle_leases() {
     }
   });
   const auto remove_kept_ranges = [&] {
+    // The kernel would have to drop the pages of a mapped file, even if it only reads them.
     for (const auto& [inode_id, reservation] : cache_.get_page_reservations()) {
-      if (is_recently_used(reservation)) {
-        idle_keys.assign_value(make_object_range(inode_id), false);
-      }
+      idle_keys.assign_value(make_object_range(inode_id), false);
     }
     for (const KeyRange& range : kept_ranges) {
       idle_keys.assign_value(range, false);

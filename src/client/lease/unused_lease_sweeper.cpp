@@ -110,9 +110,8 @@ void UnusedLeaseSweeper::run_step() {
       cache_.visit_inodes(range, [&](const Inode& inode) {
         ++visit_count;
         // A mutation that waits for one lease must keep the others that it has acquired.
-        if (!is_needed_(inode.inode_id) &&
-            (inode.page_reservation == nullptr ||
-             !relinquisher_.is_recently_used(*inode.page_reservation))) {
+        // The kernel would have to drop the pages of a mapped file, even if it only reads them.
+        if (!is_needed_(inode.inode_id) && inode.page_reservation == nullptr) {
           add_unused_keys(inode, range, now, unused_keys);
         }
       });

@@ -182,7 +182,6 @@ bool may_unlock_at_release(FuseAdapter& adapter, InodeId inode_id, const fuse_fi
 
 void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {
   FuseAdapter& adapter = get_adapter(handle);
-  adapter.get_process_checks().record_flush(info->fh, fuse_req_ctx(handle)->pid);
   // Unlocking a whole file splits no lock, so it cannot fail.
   std::ignore = adapter.get_client().unlock_range(
       {.target = {inode_id, proto::LOCK_FAMILY_FCNTL}, .owner_id = info->lock_owner});

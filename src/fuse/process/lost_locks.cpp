@@ -92,40 +92,7 @@ std::optional<pid_t> find_opener(const FileHandle& handle) {
              : std::nullopt;
 }
 
-// Whether `process_ids` have more open file descriptions of the inode than they have opened
-// themselves, without losing a lock. Descriptors that the kernel cannot compare count as distinct.
-bool has_inherited_description(const client::Client& client, const HandleTable& handles,
-                               const std::vector<pid_t>& process_ids, InodeId inode_id) {
-  std::vector<std::pair<pid_t, int>> descriptions;
-  for (const pid_t process_id : process_ids) {
-    const auto descriptors = list_descriptors(process_id, inode_id);
-    if (!descriptors && process_id == process_ids.front()) {
-      return true;
-    }
-    for (const int descriptor : descriptors.value_or(std::vector<int>())) {
-      if (std::ranges::none_of(descriptions, [&](const auto& other) {
-            return syscall(SYS_kcmp, process_id, other.first, KCMP_FILE, descriptor,
-                           other.second) == 0;
-          })) {
-        descriptions.emplace_back(process_id, descriptor);
-      }
-    }
-  }
-  const auto is_own_handle = [&](const auto& element) {
-    const FileHandle& handle = element.second;
-    if (handle.inode_id != inode_id || handle.is_closed_by_opener ||
-        client.has_lost_lock(element.first)) {
-      return false;
-    }
-    const std::optional<ThreadStatus> opener = read_thread_status(handle.opener_thread_id);
-    return opener && std::ranges::count(process_ids, opener->process_id) != 0;
-  };
-  return !descriptions.empty() &&
-         std::ssize(descriptions) > std::ranges::count_if(handles.get_handles(), is_own_handle);
-}
-
-bool may_rely_on_handle(const client::Client& client, const HandleTable& handles,
-                        const std::vector<pid_t>& process_ids, const FileHandle& handle,
+bool may_rely_on_handle(const std::vector<pid_t>& process_ids, const FileHandle& handle,
                         std::optional<pid_t> opener_id) {
   if (process_ids.empty()) {
     return handle.opener_thread_id == 0;  // No process descends from one of an inner namespace.
@@ -139,7 +106,9 @@ bool may_rely_on_handle(const client::Client& client, const HandleTable& handles
            });
   }
   // Without the opener, only the descriptors identify the holders.
-  return has_inherited_description(client, handles, process_ids, handle.inode_id);
+  return std::ranges::any_of(process_ids, [&](pid_t process_id) {
+    return has_descriptor(process_id, handle.inode_id).value_or(process_id == process_ids.front());
+  });
 }
 
 }  // namespace
@@ -163,7 +132,7 @@ Result<void> check_no_lost_lock(const client::Client& client, const HandleTable&
     }
     const std::optional<pid_t> opener_id = find_opener(*handle);
     for (const auto& [thread_id, process_ids] : process_ids_by_thread) {
-      if (may_rely_on_handle(client, handles, process_ids, *handle, opener_id)) {
+      if (may_rely_on_handle(process_ids, *handle, opener_id)) {
         PROBE("fuse.mutation_after_lost_lock");
         return make_error(std::errc::io_error, "thread_id={} has lost its lock on inode_id={}",
                           thread_id, handle->inode_id);
