@@ -21,8 +21,8 @@ Once a renewal is overdue, a write-back waits for none of them, so it has the wh
 returns no data and no save, and recovery validates its epoch. Other changes of a reserved file skip the limit
 of the backlog too, because they can block the write-back.
 
-A write to a block that is not cached is sealed at once, and the block is dropped again. It is charged as if
-the block were empty, so it still waits for the download if the unused grant does not cover that.
+A write to a block that is not cached is sealed at once, and the block is dropped again. See
+[bug 505](bug-505-cut-discards-store-to-evicted-block.md) for its space.
 
 ## Failed attempts
 

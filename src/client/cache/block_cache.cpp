@@ -83,7 +83,8 @@ std::string_view BlockCache::get_data(const Inode& inode, uint64_t block_index) 
 
 uint64_t BlockCache::get_stored_length(const Inode& inode, uint64_t block_index) const {
   const auto element = find_block(inode, block_index);
-  return element == index_.end() ? 0 : element->second->stored_length;
+  return std::max(element == index_.end() ? 0 : element->second->stored_length,
+                  evicted_lengths_.get_value({inode.inode_id, block_index}).value_or(0));
 }
 
 DataVersion BlockCache::get_tag(const Inode& inode) const {
@@ -172,7 +173,33 @@ void BlockCache::write_block(const Inode& inode, uint64_t block_index, uint64_t 
   block.stored_length = std::max(block.stored_length, offset + data.size());
 }
 
+void BlockCache::retain_stored_lengths(const Inode& inode) {
+  if (!length_retaining_ids_.insert(inode.inode_id).second) {
+    return;
+  }
+  const DataVersion tag = get_tag(inode);  // The lengths of an older version must not count.
+  for (auto element = index_.lower_bound(Key{inode.inode_id, 0});
+       element != index_.end() && element->first.inode_id == inode.inode_id;) {
+    element = element->second->tag == tag ? std::next(element) : erase_block(element);
+  }
+}
+
+void BlockCache::forget_stored_lengths(InodeId inode_id) {
+  if (length_retaining_ids_.erase(inode_id) != 0) {
+    evicted_lengths_.assign_value(make_block_range(inode_id, kAllBlocks), std::nullopt);
+  }
+}
+
+void BlockCache::record_evicted_length(const Block& block) {
+  if (length_retaining_ids_.contains(block.key.inode_id)) {
+    evicted_lengths_.assign_value(
+        make_key_range(block.key.inode_id, block.key.position),
+        std::max(block.stored_length, evicted_lengths_.get_value(block.key).value_or(0)));
+  }
+}
+
 void BlockCache::erase_partial_block(InodeId inode_id, uint64_t block_index) {
+  record_evicted_length(*index_.at(Key{inode_id, block_index}));
   erase_blocks(inode_id, {block_index, block_index + 1});
   ChangedFile& file = changed_files_.at(inode_id);
   file.refetch_sequence = file.version.sequence;
@@ -183,6 +210,7 @@ void BlockCache::truncate_file(const Inode& inode, uint64_t size_bytes) {
   punch_blocks(inode, {get_block_count(size_bytes), UINT64_MAX});
   const uint64_t block_index = size_bytes / kBlockBytes;
   invalidate_copies(inode.inode_id, {block_index, block_index + 1});
+  evicted_lengths_.assign_value(make_key_range(inode.inode_id, block_index), std::nullopt);
   if (const auto element = find_block(inode, block_index); element != index_.end()) {
     Block& block = *element->second;
     block.data.resize(std::min<uint64_t>(block.data.size(), size_bytes % kBlockBytes));
@@ -193,6 +221,7 @@ void BlockCache::truncate_file(const Inode& inode, uint64_t size_bytes) {
 
 void BlockCache::punch_blocks(const Inode& inode, const BlockRun& run) {
   erase_blocks(inode.inode_id, run);
+  evicted_lengths_.assign_value(make_block_range(inode.inode_id, run), std::nullopt);
   invalidate_copies(inode.inode_id, run);
   ChangedFile& file = changed_files_.at(inode.inode_id);
   file.refetch_sequence = file.version.sequence;  // The server still has the removed bytes.
@@ -400,6 +429,7 @@ void BlockCache::evict_blocks(uint64_t limit_bytes, Sequence sealed_sequence) {
       unused_prefetches_.insert(block.key);
     }
     copy_to_disk(block);
+    record_evicted_length(block);
     erase_block(index_.find(block.key));
   }
 }

@@ -58,7 +58,8 @@ class BlockCache {
   [[nodiscard]] std::string_view get_data(const Inode& inode, uint64_t block_index) const;
   // Whether the block is in memory or known to be a hole.
   [[nodiscard]] bool has_stored_length(const Inode& inode, uint64_t block_index) const {
-    return find_block(inode, block_index) != index_.end() || is_hole(inode, block_index);
+    return evicted_lengths_.get_value({inode.inode_id, block_index}).has_value() ||
+           find_block(inode, block_index) != index_.end() || is_hole(inode, block_index);
   }
   // A lower bound on the length of the block on the server, after all accepted mutations.
   [[nodiscard]] uint64_t get_stored_length(const Inode& inode, uint64_t block_index) const;
@@ -86,6 +87,10 @@ class BlockCache {
                    std::string_view data);
   // Must follow a write_block that lacked use_block although it requires it, once that is sealed.
   void erase_partial_block(InodeId inode_id, uint64_t block_index);
+  // Between these calls, the stored lengths of the file's blocks outlast their eviction, so that a
+  // write-back needs no request. No other session may change the file meanwhile.
+  void retain_stored_lengths(const Inode& inode);
+  void forget_stored_lengths(InodeId inode_id);
   // Removes the data from `size_bytes` on.
   void truncate_file(const Inode& inode, uint64_t size_bytes);
   void punch_blocks(const Inode& inode, const BlockRun& run);
@@ -149,6 +154,7 @@ class BlockCache {
   void invalidate_copies(InodeId inode_id, const BlockRun& run);
   void invalidate_fetches(InodeId inode_id, const BlockRun& run);
   void finish_change(InodeId inode_id);
+  void record_evicted_length(const Block& block);
   void forget_change(InodeId inode_id);
   void replace_tag(InodeId inode_id, const DataVersion& old_tag, const DataVersion& new_tag);
   // Returns whether the disk cache lacked the block.
@@ -162,6 +168,8 @@ class BlockCache {
   std::function<void(const std::vector<WrittenFile>&)> on_files_written_;
   BlockIndex index_;
   BlockList blocks_;  // Least recently used first.
+  absl::btree_set<InodeId> length_retaining_ids_;
+  RangeMap<std::optional<uint64_t>> evicted_lengths_;  // Of their blocks.
   uint64_t block_bytes_ = 0;
   absl::flat_hash_map<InodeId, ChangedFile> changed_files_;
   absl::btree_set<std::pair<Sequence, InodeId>> change_order_;  // Of `changed_files_`.

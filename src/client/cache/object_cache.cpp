@@ -73,6 +73,7 @@ void ObjectCache::attach_page_reservation(Inode& inode) const {
 void ObjectCache::erase_page_reservation(Inode& inode) {
   if (std::exchange(inode.page_reservation, nullptr) != nullptr) {
     page_reservations_.erase(inode.inode_id);
+    blocks_.forget_stored_lengths(inode.inode_id);
   }
 }
 
@@ -203,6 +204,7 @@ void ObjectCache::drop_records(Inode& inode, const KeyRange& range) {
   if (range.contains(Key{inode.inode_id, kStatusPosition})) {
     inode.has_status = false;
     inode.is_hot = false;
+    blocks_.forget_stored_lengths(inode.inode_id);
   }
   if (range.end > Key{inode.inode_id, kFirstEntryPosition}) {
     overlay_bytes_ -= inode.entries.get_memory_bytes();

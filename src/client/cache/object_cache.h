@@ -49,6 +49,7 @@ class ObjectCache {
   // Keeps an existing reservation.
   void add_page_reservation(Inode& inode) {
     inode.page_reservation = &page_reservations_[inode.inode_id];
+    blocks_.retain_stored_lengths(inode);
   }
   void erase_page_reservation(Inode& inode);
 
