@@ -204,8 +204,9 @@ void Mutation::resize_file(Inode& inode, uint64_t size_bytes) {
   change_data(inode);
   const uint64_t file_bytes = inode.status.size_bytes();
   const uint64_t last_index = size_bytes / kBlockBytes;
-  const uint64_t kept_bytes =
-      std::min(session_.blocks.get_stored_length(inode, last_index), size_bytes % kBlockBytes);
+  const uint64_t kept_bytes = std::min<uint64_t>(
+      {session_.blocks.get_stored_length(inode, last_index),
+       session_.blocks.get_data(inode, last_index).size(), size_bytes % kBlockBytes});
   if (size_bytes < file_bytes) {
     epoch_.record_truncation(inode, size_bytes);
     session_.blocks.truncate_file(inode, size_bytes);
