@@ -38,12 +38,6 @@ class LeaseRelinquisher {
   void record_shared_directory_change(InodeId directory_id);
   // Returns the number of requests, and runs `on_reply` for each.
   size_t lower_to_shared(const RangeMap<bool>& keys, const Task& on_reply);
-  // Lowering the lease makes the kernel drop the pages of a mapped file, even if it only reads
-  // them.
-  [[nodiscard]] bool is_recently_used(const PageReservation& reservation) const {
-    return context_.runtime.get_time() - reservation.use_time <
-           context_.options.exclusive_idle_timeout;
-  }
 
  private:
   size_t send_limits(const std::vector<proto::Lease>& limits, const Task& on_reply = [] {});

@@ -122,7 +122,6 @@ Result<void> OperationAttempt::reserve_pages(InodeId inode_id, uint64_t offset,
     return result;
   }
   session_->cache.add_page_reservation(*inode);
-  inode->page_reservation->use_time = check.get_start_time();
   plan.update_pages(session_->grants);
   return {};
 }

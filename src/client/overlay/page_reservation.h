@@ -6,8 +6,6 @@
 #include <cstdint>
 #include <system_error>
 
-#include "base/units.h"
-
 namespace epochfs::client {
 
 // Replaces ENOSPC for a reservation if even the write-back of an unreserved store would find no
@@ -27,7 +25,6 @@ struct PageReservation {
   // The part of `total_growth` that is held in the space grant. The file's own reservation, from
   // fallocate, covers the rest.
   uint64_t held_bytes = 0;
-  TimePoint use_time;  // Of the latest Operation::reserve_pages.
 };
 
 }  // namespace epochfs::client

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "fuse/process/lost_locks.h"
-#include "fuse/process/thread_status.h"
 #include "model/executable.h"
 
 namespace epochfs::fuse {
@@ -22,19 +21,6 @@ void ProcessChecks::remove_handle(uint64_t file_handle) {
   if (const auto handle = handles_.remove_handle(file_handle);
       handle && handle->use != FileUse::kRead) {
     execution_locks_.unlock_if_unused(handle->inode_id, handle->use);
-  }
-}
-
-void ProcessChecks::record_flush(uint64_t file_handle, pid_t thread_id) {
-  const auto get_process_id = [](pid_t id) {
-    return read_thread_status(id).value_or(ThreadStatus()).process_id;
-  };
-  if (const FileHandle* handle = handles_.find_handle(file_handle);
-      handle != nullptr &&
-      (handle->opener_thread_id == thread_id ||
-       (!client_.get_lost_lock_handles().empty() &&
-        get_process_id(handle->opener_thread_id) == get_process_id(thread_id)))) {
-    handles_.record_close_by_opener(file_handle);
   }
 }
 

@@ -22,7 +22,6 @@ class ProcessChecks {
   // `info` is the reply to the OPEN or CREATE of `thread_id`.
   void add_handle(pid_t thread_id, InodeId inode_id, const fuse_file_info& info);
   void remove_handle(uint64_t file_handle);
-  void record_flush(uint64_t file_handle, pid_t thread_id);
   void handle_new_session() { execution_locks_.restore_locks(); }
 
   // If this is false, check_open has nothing to check.

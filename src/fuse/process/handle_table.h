@@ -22,7 +22,6 @@ struct FileHandle {
   FileUse use = FileUse::kRead;
   bool is_read_write = false;  // Only such a handle allows a shared writable mapping.
   pid_t opener_thread_id = 0;
-  bool is_closed_by_opener = false;  // It has closed a descriptor of it, which may be a duplicate.
 };
 
 // The file handles that the kernel holds, and their numbers for each file.
@@ -38,10 +37,6 @@ class HandleTable {
   // Returns the opener of each read-write handle of the file. Visits every handle of the mount.
   [[nodiscard]] std::vector<pid_t> list_read_write_openers(InodeId inode_id) const;
   [[nodiscard]] std::vector<uint64_t> list_handles(InodeId inode_id, FileUse use) const;
-  void record_close_by_opener(uint64_t file_handle) {
-    handles_.at(file_handle).is_closed_by_opener = true;
-  }
-  [[nodiscard]] const auto& get_handles() const { return handles_; }
 
  private:
   struct Counts {
