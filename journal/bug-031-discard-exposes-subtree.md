@@ -23,7 +23,7 @@ new node ids. A request for an old node id fails with `EIO` for good. A new walk
 inodes, under the restored permissions. Inode numbers stay the same.
 
 A process that was already inside such a directory can also leave it by `..`. So a lost move or loosening of
-an existing directory also revokes its highest ancestor that some user may search without being allowed to
+a directory also revokes its highest ancestor that some user may search without being allowed to
 search the next one. A move between two directories that were equally reachable does not.
 
 ## Rejected options

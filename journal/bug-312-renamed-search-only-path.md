@@ -1,6 +1,6 @@
 # Bug 312: false EACCES after a remote rename and a new session
 
-Status: fixed.
+Status: partly fixed.
 
 ## Found by
 

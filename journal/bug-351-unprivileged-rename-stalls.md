@@ -1,6 +1,6 @@
 # Bug 351: without root, a `rename` between shared directories stalls for 20 s
 
-Status: fixed.
+Status: partly fixed.
 
 An independent tester (a model) found it with a maildir on three mounts.
 

@@ -26,23 +26,23 @@ constexpr const char* kExpiryReason = "the session's lease expired";
 std::optional<absl::btree_set<InodeId>> select_revoked_objects(
     const proto::ChangeSet& lost, const absl::btree_set<InodeId>& granted_directory_ids) {
   bool has_access_change = false;
-  bool has_directory_grant = false;
-  absl::btree_set<InodeId> inode_ids;
+  // These include unchanged ancestors that a process could reach by "..".
+  absl::btree_set<InodeId> inode_ids = granted_directory_ids;
   for (const proto::ObjectChange& change : lost.objects()) {
-    if (!change.has_access() || !change.has_expected_version()) {
+    if (!change.has_access()) {
+      continue;
+    }
+    if (!change.has_expected_version()) {
+      inode_ids.erase(change.inode_id());  // It no longer exists.
       continue;
     }
     has_access_change = true;
-    has_directory_grant |= granted_directory_ids.contains(change.inode_id());
     if (change.access().type() != proto::FILE_TYPE_DIRECTORY) {
       inode_ids.insert(change.inode_id());
     }
   }
-  // This includes the ancestors that a process in an existing directory could reach by "..".
-  if (has_directory_grant) {
-    inode_ids.insert(granted_directory_ids.begin(), granted_directory_ids.end());
-  }
-  return has_access_change ? std::optional(std::move(inode_ids)) : std::nullopt;
+  return has_access_change || !inode_ids.empty() ? std::optional(std::move(inode_ids))
+                                                 : std::nullopt;
 }
 
 }  // namespace
