@@ -46,4 +46,5 @@ def test_new_cluster_adopts_the_latest_format_version(start_cluster):
     for name in SERVER_NAMES:
         path = cluster.directory / "data" / name / "cluster-map"
         wait_until(path.exists)
-        assert path.read_bytes().splitlines()[1] == b"epochfs cluster map version 3"
+        # A server can store a map of version 1 before all have reported their versions.
+        wait_until(lambda: path.read_bytes().splitlines()[1] == b"epochfs cluster map version 3")
