@@ -11,6 +11,8 @@ from harness import run_epochfs, wait_until
 from posix_support import USER_ID, expect_errno, needs_root
 
 SECRET = b"secret"
+# Only a flush sends an epoch, so the changes that are lost can precede the partition.
+MOUNT_OPTIONS = "close=async,fold_time=1h"
 
 
 def get_load_signal(mapping):
@@ -49,7 +51,7 @@ def open_descriptor(start_cluster):
 
 
 def test_old_descriptors_and_mappings_fail_before_and_after_recover(start_cluster, open_descriptor):
-    cluster = start_cluster(servers=1, edges=0, rtt="2ms", lease="4s", mount_options="close=async")
+    cluster = start_cluster(servers=1, edges=0, rtt="2ms", lease="4s", mount_options=MOUNT_OPTIONS)
     mount = cluster.mounts[0]
     names = ["opened", "reclosed", "moved", "linked", "unaffected"]
     for name in names:
@@ -57,7 +59,6 @@ def test_old_descriptors_and_mappings_fail_before_and_after_recover(start_cluste
         (mount / name / "inner").mkdir()
         (mount / name / "inner/file").write_bytes(SECRET)
     cluster.flush(0)
-    cluster.partition("mount-0")
     paths = publish_directories(mount)
     directories = [open_descriptor(path, os.O_RDONLY) for path in paths]
     file_paths = [mount / "link", *(path / "file" for path in paths)]
@@ -81,6 +82,7 @@ def test_old_descriptors_and_mappings_fail_before_and_after_recover(start_cluste
             assert {get_load_signal(mapping) for mapping in mappings} == {signal.SIGBUS}
             assert os.stat("file", dir_fd=unaffected).st_size == len(SECRET)
 
+        cluster.partition("mount-0")
         assert (cluster.mounts[1] / "opened/inner/file").read_bytes() == SECRET
         cluster.heal()
         wait_until(lambda: cluster.get_status(0)["discarded"])
@@ -111,7 +113,7 @@ def open_as_user(name, directory):
 
 @needs_root
 def test_a_parent_that_a_lost_change_made_reachable_gives_no_access(start_cluster, open_descriptor):
-    cluster = start_cluster(servers=1, edges=0, rtt="2ms", lease="4s", mount_options="close=async")
+    cluster = start_cluster(servers=1, edges=0, rtt="2ms", lease="4s", mount_options=MOUNT_OPTIONS)
     mount = cluster.mounts[0]
     (mount / "closed").mkdir(0o700)
     names = ["target", "opened"]
@@ -125,7 +127,6 @@ def test_a_parent_that_a_lost_change_made_reachable_gives_no_access(start_cluste
     ]
     unaffected = open_descriptor(mount / "closed/unaffected", os.O_PATH)
     cluster.flush(0)
-    cluster.partition("mount-0")
     for name in names:
         os.truncate(mount / "closed" / name / "file", 0)
     (mount / "entered").rename(mount / "closed/target/middle/entered")
@@ -135,6 +136,7 @@ def test_a_parent_that_a_lost_change_made_reachable_gives_no_access(start_cluste
         parents = [open_as_user("../..", directory) for directory in entered]
         for parent in parents:
             stack.callback(os.close, parent)
+        cluster.partition("mount-0")
         assert (cluster.mounts[1] / "closed/target/file").read_bytes() == SECRET
         cluster.heal()
         wait_until(lambda: cluster.get_status(0)["discarded"])
