@@ -119,14 +119,23 @@ def test_asynchronous_append_with_an_unknown_flag_fails_once(directories):
     assert run_at_outdated_size(*directories, append_twice).removesuffix(record) == b"..--"
 
 
+fails_untraced = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="bug 420: the writer is hidden"
+)
+
+
 @needs_x86_64
-def test_failed_asynchronous_write_removes_no_concurrent_append(directories):
+@pytest.mark.parametrize(
+    "is_hidden", [False, pytest.param(True, marks=[needs_root, fails_untraced])]
+)
+def test_failed_asynchronous_write_removes_no_concurrent_append(request, directories, is_hidden):
     def write_invalid_buffer(file):
         with expect_errno(errno.EFAULT):
             submit_transfer(IOCB_CMD_PWRITE, file.fileno(), (ctypes.c_char * 1).from_address(8), 2)
 
     flags = os.O_WRONLY | os.O_DIRECT
-    assert run_at_outdated_size(*directories, write_invalid_buffer, flags) == b"..--"
+    directory = request.getfixturevalue("untracing_directory") if is_hidden else directories[0]
+    assert run_at_outdated_size(directory, directories[1], write_invalid_buffer, flags) == b"..--"
 
 
 @needs_root

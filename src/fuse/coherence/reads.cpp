@@ -122,7 +122,7 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
 
 // Without the space or the right to write, a page fault through a mappable handle fails, and the
 // process receives SIGBUS. A plain read still succeeds, and its pages are dropped after its reply.
-// The overdraft of the shard covers a store that precedes that.
+// See UnreservedFillCheck for a store that precedes that.
 Result<void> Coherence::prepare_fill(Request& request, client::Operation& operation,
                                      const OpenMode& mode) {
   if (is_lease_ending() && !is_draining(request.file_id, Drain::Phase::kResizes)) {
@@ -139,12 +139,8 @@ Result<void> Coherence::prepare_fill(Request& request, client::Operation& operat
       return result;
     }
     PROBE("fuse.page_reservation_refused");
-    if (result.error().code == client::kNoOverdraft) {
-      inode.has_refused_pages = false;
-      return make_error(std::errc::no_space_on_device,
-                        "a store to offset={} of inode_id={} would find no space",
-                        request.range.begin, request.file_id);
-    }
+    inode.lacks_space = result.error().code == std::errc::no_space_on_device ||
+                        result.error().code == client::kNoOverdraft;
     if (!inode.has_refused_pages) {
       spdlog::warn("cannot reserve pages of inode_id={}, so its mappings receive SIGBUS: {}",
                    request.file_id, result.error().message);

@@ -10,6 +10,7 @@
 #include "fuse/handlers/append_detector.h"
 #include "fuse/handlers/direct_reads.h"
 #include "fuse/handlers/handlers.h"
+#include "fuse/handlers/unreserved_fills.h"
 #include "fuse/transport/fuse_channel.h"
 #include "model/file_allocation.h"
 #include "model/range_map.h"
@@ -29,14 +30,16 @@ FuseRequestPointer make_data_request(fuse_req_t handle, RequestKind kind, InodeI
 void handle_read(fuse_req_t handle, fuse_ino_t inode_id, size_t size_bytes, off_t offset,
                  fuse_file_info* info) {
   FuseAdapter& adapter = get_adapter(handle);
-  const auto read_data = [&adapter, file_handle = info->fh](
-                             FuseRequest& request, client::Operation& operation) -> Result<void> {
+  const auto read_data = [&adapter, file_handle = info->fh, fill_check = UnreservedFillCheck()](
+                             FuseRequest& request,
+                             client::Operation& operation) mutable -> Result<void> {
     request.file_handle = file_handle;
     ASSIGN_OR_RETURN(const OpenFile* file, adapter.find_open_file(file_handle));
     request.refuses_stores |=
         adapter.get_process_checks().is_mappable_after_lost_lock(request, file_handle);
     ASSIGN_OR_RETURN(std::string data,
                      adapter.get_coherence().read_data(request, operation, file->mode));
+    RETURN_IF_ERROR(fill_check.check_fill(request));
     adapter.record_read(request.file_id);
     if (request.kind == RequestKind::kPageFill) {
       fuse_reply_buf(request.handle, data.data(), data.size());

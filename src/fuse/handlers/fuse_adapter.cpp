@@ -216,6 +216,16 @@ void FuseAdapter::record_truncating_open(InodeId inode_id, pid_t thread_id) {
   }
 }
 
+std::vector<pid_t> FuseAdapter::list_mappable_openers(InodeId inode_id) const {
+  std::vector<pid_t> thread_ids;
+  for (const auto& [file_handle, file] : open_files_) {
+    if (file.inode_id == inode_id && file.mode.is_mappable) {
+      thread_ids.push_back(file.opener_thread_id);
+    }
+  }
+  return thread_ids;
+}
+
 bool FuseAdapter::may_have_changed_file(uint64_t file_handle) const {
   const auto file = open_files_.find(file_handle);
   return file == open_files_.end() || file->second.may_change_file;

@@ -94,6 +94,7 @@ class FuseAdapter {
   void record_change(InodeId inode_id);
   // Precedes a truncation without a file handle, which may be the O_TRUNC of a read-only open.
   void record_truncating_open(InodeId inode_id, pid_t thread_id);
+  [[nodiscard]] std::vector<pid_t> list_mappable_openers(InodeId inode_id) const;
   [[nodiscard]] bool may_have_changed_file(uint64_t file_handle) const;
 
  private:

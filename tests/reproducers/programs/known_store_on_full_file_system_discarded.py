@@ -40,8 +40,11 @@ def try_store(descriptor, mapping, offset, reads_first):
     """Returns whether the store was accepted. A child makes it, because it may raise SIGBUS."""
     is_accepted = mmap.mmap(-1, 1)
     if (pid := os.fork()) == 0:
-        # An error of the read counts as a lost store.
-        if not reads_first or get_outcome(read_through_cache, descriptor, 1, offset) == "ok":
+        # The read of a mapped hole may be refused. Any other error counts as a lost store.
+        if not reads_first or get_outcome(read_through_cache, descriptor, 1, offset) in (
+            "ok",
+            "ENOSPC",
+        ):
             (mapping or mmap.mmap(descriptor, 0))[offset] = 1
         is_accepted[0] = 1
         os._exit(0)
@@ -56,9 +59,9 @@ def run_case(mounts):
     descriptor = os.open(f"{mounts[0]}/sparse", os.O_RDWR)
     mapping = None if "--new-mapping" in sys.argv else mmap.mmap(descriptor, 0)
     if "--read-only" in sys.argv:
-        offsets = range(0, STORE_COUNT * MIB, MIB)
+        offsets = range(MIB - 1, STORE_COUNT * MIB, MIB)
         return {"ok"}, {
-            get_outcome(read_through_cache, descriptor, MIB, offset) for offset in offsets
+            get_outcome(read_through_cache, descriptor, 1, offset) for offset in offsets
         }
     accepted_offsets = []
     actual = {"fsync": "ok"}
