@@ -1,6 +1,6 @@
 # Bug 7: a write past the old end zeroes a saved record
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 

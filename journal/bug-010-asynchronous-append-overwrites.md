@@ -1,6 +1,6 @@
 # Bug 10: an asynchronous `RWF_APPEND` overwrites a record
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -15,11 +15,9 @@ A WRITE carries only the descriptor's flags, and the daemon read only those of `
 ## Fix
 
 If the offset is an outdated size of the kernel, the daemon finds the submission with that data in the
-caller's memory and follows its flag. If it finds none, or they disagree, it refreshes the size and fails
-the write with `ESTALE`.
-
-A returned append of another mount has updated the kernel's size. Beside a concurrent one, an untraceable
-write at exactly an outdated size fails with `ESTALE` if it would overwrite nonzero data.
+caller's memory and follows its flag. If it finds none, or they disagree, or it cannot trace the caller,
+it refreshes the size and fails the write with `ESTALE`. A returned append of another mount has updated
+the kernel's size, so only concurrent calls are affected.
 
 ## Tests
 
@@ -35,8 +33,3 @@ unreadable, that holds for every such write through io_uring. Only Linux 7.3 was
 
 A plain write of an untraceable caller gets the same `ESTALE`, for example if two mounts truncate and
 write one file at once. `fuse_write_flags` gives both kinds the same request.
-
-## What remains
-
-Such an append stays at the old end if the range holds only zeros or lies beyond a concurrent truncation.
-So it can still replace another mount's record that consists of zeros. No test shows that.

@@ -1,6 +1,6 @@
 # Bug 125: a store on a full file system is accepted and discarded
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -14,27 +14,26 @@ A plain read filled the page without space, and the store preceded its drop.
 
 ## Fix
 
-The read succeeds. If a store has preceded the drop, its write-back gets space from an overdraft of 4 MiB
-per shard, out of the servers' reserve. Each refusal of space says whether half of that is left. Otherwise
-the read fails with `ENOSPC`.
+That read fails with `ENOSPC` if the reader, or a process that opened the file with `O_RDWR`, has mapped
+the page for writing. Other reads of holes succeed. If a store still precedes the drop, its write-back
+gets space from an overdraft of 4 MiB per shard, out of the servers' reserve.
 
 ## Tests
 
 `tests/reproducers/programs/known_store_on_full_file_system_discarded.py` passes, also with
-`--new-mapping` and `--read-only`, which were expected failures.
+`--new-mapping`. With `--read-only` it keeps the promise that the read succeeds as an expected failure.
 
 ## Cost
 
-A shard can exceed its allowance by 4 MiB, which `fsck` accepts. `SpaceRequest` and `SpaceReply` have one
-more field each. Before format version 3 there is no overdraft, so a cached read of a hole in a file that
-is open with `O_RDWR` fails on a full file system.
+That `ENOSPC`. A shard can exceed its allowance by 4 MiB, which `fsck` accepts. `SpaceRequest` and
+`SpaceReply` have one more field each. The overdraft needs format version 3.
 
 ## Failed attempts
 
-Failing the read only if its page was mapped for writing missed newer mappings, and refused reads that are
-promised to succeed.
+Relying on the overdraft alone let every read succeed, but 100 concurrent readers outran it (bugs 518 and
+519).
 
 ## What remains
 
-Stores to over 2 MiB of holes that were all read before the first of them was written back. They are
-discarded with an error. This was not reproduced.
+That `ENOSPC`: `fuse_page_mkwrite` sends no request, so a page that can be read can also be changed.
+Stores through newer mappings are discarded with an error once the overdraft is used.

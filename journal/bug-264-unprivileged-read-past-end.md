@@ -1,6 +1,6 @@
 # Bug 264: an unprivileged mount reads zeros past the end
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # Bug 348: a read of saved data fails with `ENOSPC`
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -10,7 +10,7 @@ On a full file system, the daemon refused to fill a mapped page whose block coul
 
 ## Fix
 
-See [bug 125](bug-125-store-on-full-file-system.md).
+After a refusal, a fill reserves only its own pages and not their whole block.
 
 ## Tests
 
@@ -19,3 +19,7 @@ See [bug 125](bug-125-store-on-full-file-system.md).
 ## Cost
 
 None.
+
+## What remains
+
+A mapped page that is stored only in part; see [bug 125](bug-125-store-on-full-file-system.md).

@@ -1,6 +1,6 @@
 # Bug 361: a read of holes causes ENOSPC on its own mount
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -24,3 +24,7 @@ one run each. It also passes with `--write`.
 ## Cost
 
 Such a call waits for the write-back of the mount's mapped pages.
+
+## What remains
+
+A call on a file that has reserved pages itself; see [bug 422](bug-422-fill-waits-for-held-space.md).

@@ -1,22 +1,18 @@
 # Bug 386: a plain write of an untraceable caller fails with `ESTALE`
 
-Status: fixed.
+Status: open.
 
 Found by an independent tester (a model).
 
 ## Cause
 
-The fix of [bug 10](bug-010-asynchronous-append-overwrites.md) refused each such write at an outdated
-size, even beside a disjoint write.
-
-## Fix
-
-The write proceeds unless it would overwrite nonzero data.
+The fix of [bug 10](bug-010-asynchronous-append-overwrites.md) refuses each such write at an outdated
+size, because its request equals that of an append.
 
 ## Tests
 
-`tests/reproducers/programs/hidden_sequential_write_gives_estale.py` showed it, and passes now.
+`tests/reproducers/programs/hidden_sequential_write_gives_estale.py` is an expected failure.
 
-## Cost
+## Failed attempts
 
-It first reads its range.
+Accepting a write that overwrites only zeros lost saved records (bugs 522 and 525), and was undone.

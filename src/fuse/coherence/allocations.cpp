@@ -14,6 +14,8 @@ namespace epochfs::fuse {
 namespace {
 
 constexpr uint64_t kMaxErasedBytes = 4 * kMiB;
+// Another client's writes can discard each download, so a punch then keeps only its first MiB.
+constexpr uint8_t kMaxDownloadCount = 4;
 constexpr size_t kMaxFilledRangeCount = 256;
 
 std::optional<ByteRange> intersect_ranges(const ByteRange& first, const ByteRange& second) {
@@ -83,8 +85,14 @@ Result<std::shared_ptr<const Coherence::Punch>> Coherence::prepare_punch(
       }
     }
   }
+  if (request.missed_lease_count > kMaxDownloadCount) {
+    used_ranges.clear();
+  }
   if (inode->may_be_mapped || !used_ranges.empty()) {
-    used_ranges.insert(used_ranges.begin(), {range.begin, range.begin + kMiB});
+    const ByteRange first_part{range.begin, std::min(range.end, range.begin + kMiB)};
+    RETURN_IF_ERROR(
+        operation.read_data(inode_id, first_part.begin, first_part.end - first_part.begin));
+    used_ranges.insert(used_ranges.begin(), first_part);
   }
   Punch punch{range};
   for (const ByteRange& used : used_ranges) {
@@ -93,8 +101,10 @@ Result<std::shared_ptr<const Coherence::Punch>> Coherence::prepare_punch(
          offset += kBlockBytes) {
       const std::optional<ByteRange> part = intersect_ranges({offset, offset + kBlockBytes}, range);
       if (part && !punch.erased_parts.contains(part->begin)) {
-        ASSIGN_OR_RETURN(punch.erased_parts[part->begin],
-                         operation.read_data(inode_id, part->begin, part->end - part->begin));
+        Result<std::string> data =
+            operation.read_data(inode_id, part->begin, part->end - part->begin);
+        request.missed_lease_count += data ? 0 : 1;
+        ASSIGN_OR_RETURN(punch.erased_parts[part->begin], std::move(data));
       }
     }
   }

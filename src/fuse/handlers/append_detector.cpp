@@ -41,15 +41,6 @@ Result<bool> AppendDetector::detect_append(FuseRequest& request, client::Operati
       break;
     case WritePosition::kUnknown:
       if (view && !has_append_flag_ && *is_at_recent_size_) {
-        // An append that overwrites no data counts as earlier than the other mount's change.
-        const Result<std::string> data =
-            operation.read_data(request.file_id, offset, request.data.size());
-        if (!data && data.error().code == client::kWouldBlock) {
-          return tl::unexpected(data.error());
-        }
-        if (data && data->find_first_not_of('\0') == std::string::npos) {
-          return false;
-        }
         return adapter.get_coherence().refuse_ambiguous_write(request, operation, request.data);
       }
       break;
