@@ -391,6 +391,10 @@ void LockTable::receive_reply(const LockTarget& target, uint64_t request_number,
     }
     finish_claim(target, *claim);
   }
+  // An unlock can precede the recall, and must not pass the range to a later local waiter. Every
+  // real generation is above 1.
+  const uint64_t min_generation = body.has_other_claimants() ? 1 : 0;
+  file.recall_generation = std::max(file.recall_generation, min_generation);
   if (request_number != file.request_number || changed_targets_.contains(target)) {
     PROBE("locks.reply_to_outdated_request");
     return;
@@ -406,7 +410,7 @@ void LockTable::receive_reply(const LockTarget& target, uint64_t request_number,
     file.recall_generation = 0;
   } else if (!body.delegation().empty()) {
     file.delegation.add_ranges(body.delegation());
-    file.recall_generation = 0;
+    file.recall_generation = min_generation;
     for (const std::weak_ptr<LockClaim>& weak_claim : file.claims) {
       if (const auto claim = weak_claim.lock(); file.delegation.covers_range(claim->range)) {
         claim->waiters.wake_all_waiters();

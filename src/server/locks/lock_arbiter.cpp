@@ -135,6 +135,7 @@ void LockArbiter::process_claims() {
     proto::LockReply& body = *reply.mutable_shard()->mutable_lock();
     if (!std::ranges::all_of(body.outcomes(), &proto::LockClaimOutcome::has_conflict)) {
       persist_delegation(session_id, session);
+      body.set_has_other_claimants(has_other_claimant(session_id));
       *body.mutable_delegation() = session.delegation.encode_ranges();
     }
     std::exchange(session.responder, nullptr)(std::move(reply));

@@ -1,0 +1,28 @@
+# Bug 507: a lock waiter overtakes earlier ones after a brief lock on its mount
+
+Status: fixed.
+
+## Found by
+
+An independent tester (a model).
+
+## Symptom
+
+Five waiters on three mounts got a `flock` out of order.
+
+## Cause
+
+The unlock preceded the recall, so the mount kept the range for its next waiter.
+
+## Fix
+
+A grant says whether other sessions wait. The mount then returns the range at the unlock.
+
+## Tests
+
+`tests/reproducers/programs/later_lock_waiter_uses_grant_of_its_mount.py` showed the bug for the tester, and
+passed with the fix.
+
+## Cost
+
+`LockReply` has a new field.
