@@ -16,6 +16,8 @@ namespace epochfs::server {
 namespace {
 
 constexpr Duration kRecallRepeatInterval = std::chrono::seconds(1);
+// A suspended claim keeps its position for this long, because its client may be dead.
+constexpr Duration kSuspensionTimeout = std::chrono::seconds(1);
 constexpr uint64_t kMaxWaitMicroseconds = uint64_t{1} << 48U;  // Prevents an overflow.
 constexpr LockRange kWholeFileShared{.mode = proto::LOCK_MODE_SHARED};
 constexpr LockRange kWholeFileExclusive{.mode = proto::LOCK_MODE_EXCLUSIVE};
@@ -138,6 +140,7 @@ void LockArbiter::process_claims() {
       body.set_has_other_claimants(has_other_claimant(session_id));
       *body.mutable_delegation() = session.delegation.encode_ranges();
     }
+    session.reply_time = context_.shard.get_runtime().get_time();
     std::exchange(session.responder, nullptr)(std::move(reply));
   }
   std::erase_if(sessions_, [&](const auto& element) {
@@ -160,6 +163,10 @@ bool LockArbiter::decide_claim(Claim& claim, std::map<SessionId, proto::PeerRepl
     return outcome;
   };
   if (!has_other_holder(claim.session_id, claim.range)) {
+    if (claim.is_blocking && is_behind_suspended_claim(claim)) {
+      suspension_timer_.start_once(kSuspensionTimeout, [this] { process_claims(); });
+      return false;
+    }
     grant_claim(claim);
     add_outcome();
     return true;
@@ -176,6 +183,15 @@ bool LockArbiter::decide_claim(Claim& claim, std::map<SessionId, proto::PeerRepl
     }
   }
   return false;
+}
+
+bool LockArbiter::is_behind_suspended_claim(const Claim& claim) const {
+  return std::any_of(claims_.data(), &claim, [&](const Claim& older) {
+    const Session& session = sessions_.at(older.session_id);
+    return older.is_blocking && !session.responder && older.range.conflicts_with(claim.range) &&
+           context_.shard.get_runtime().get_time() < session.reply_time + kSuspensionTimeout &&
+           !has_other_holder(older.session_id, older.range);
+  });
 }
 
 // A grant extends to the whole file if it can, so that later locks are local. A shared claim that

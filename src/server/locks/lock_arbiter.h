@@ -60,6 +60,7 @@ class LockArbiter {
     // For the claims up to this generation, all of `delegation` is known to be locked.
     uint64_t confirmed_generation = 0;
     PeerResponder responder;  // Its claims are suspended while this is empty.
+    TimePoint reply_time;
     std::optional<Recall> recall;
   };
   struct Claim {
@@ -79,6 +80,9 @@ class LockArbiter {
   void process_claims();
   // Returns whether it added an outcome to the session's element of `replies`.
   bool decide_claim(Claim& claim, std::map<SessionId, proto::PeerReply>& replies);
+  // Whether an older claim could be granted once its session has sent its next request. `claim` is
+  // an element of `claims_`.
+  [[nodiscard]] bool is_behind_suspended_claim(const Claim& claim) const;
   void grant_claim(const Claim& claim);
   [[nodiscard]] bool has_other_claimant(SessionId session_id) const;
   [[nodiscard]] bool has_other_holder(SessionId session_id, const LockRange& range) const;
@@ -92,6 +96,7 @@ class LockArbiter {
   std::map<SessionId, Session> sessions_;  // Those with a delegation or a claim.
   std::vector<Claim> claims_;              // Oldest first.
   std::list<std::unique_ptr<PeerCall>> probe_calls_;
+  Timer suspension_timer_{context_.shard.get_runtime()};
 };
 
 }  // namespace epochfs::server
