@@ -4,6 +4,7 @@
 #include <linux/capability.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <string>
 #include <tuple>
 
@@ -15,6 +16,8 @@
 
 namespace epochfs::fuse {
 namespace {
+
+constexpr Duration kReadAheadTimeout = std::chrono::seconds(2);
 
 uint32_t get_access_mask(int open_flags) {
   if (get_file_use(open_flags) == FileUse::kExecute) {
@@ -207,7 +210,12 @@ void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) 
   }
   // The kernel sends RELEASE only after the last READ of the handle.
   if (may_unlock_at_release(adapter, inode_id, *info)) {
-    adapter.get_coherence().end_read_ahead(inode_id, info->fh, defer_reply(handle, finish_flush));
+    const Task resume_flush = defer_reply(handle, finish_flush);
+    adapter.get_coherence().end_read_ahead(inode_id, info->fh, resume_flush);
+    // The lock may belong to another process, whose own read through this handle can wait for long.
+    if (!adapter.get_client().is_lock_target({inode_id, proto::LOCK_FAMILY_FLOCK})) {
+      adapter.get_runtime().start_timer(kReadAheadTimeout, resume_flush);
+    }
   } else {
     finish_flush();
   }
