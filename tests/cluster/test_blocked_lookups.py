@@ -1,10 +1,9 @@
 """A call waits for a tree of a cut office, beside changes of its parent directory."""
 
 import subprocess
-import time
 
 import pytest
-from harness import TIMEOUT_SECONDS
+from harness import TIMEOUT_SECONDS, wait_until
 
 LOCK_STAYS_HELD = pytest.mark.xfail(
     raises=pytest.fail.Exception, strict=True, reason="bug 109: only a stat is restarted"
@@ -22,8 +21,13 @@ def test_a_blocked_lookup_does_not_block_its_directory(start_cluster, program):
         (cut_mount / "private" / str(index)).write_text("output")
     (mount / "first").mkdir()
     cluster.partition("site-0")
+
+    def count_lookups():
+        return cluster.get_status(1)["kernel"]["request_counts"]["lookup"]
+
+    previous_count = count_lookups()
     with subprocess.Popen([program, mount / "private/0"], stdout=subprocess.DEVNULL) as reader:
-        time.sleep(3)
+        wait_until(lambda: count_lookups() > previous_count)
         with subprocess.Popen(["mkdir", mount / "second"]) as writer:
             try:
                 exit_status = writer.wait(TIMEOUT_SECONDS if program == "stat" else 10)

@@ -3,7 +3,6 @@
 import errno
 import os
 import signal
-import time
 
 import pytest
 from harness import is_daemon_stopped, run_epochfs, wait_until
@@ -27,7 +26,7 @@ def read_deleted_file(writer, reader, is_during_expiry):
         finally:
             os.kill(status["daemon_pid"], signal.SIGCONT)
         wait_until(lambda: get_mount_status(reader)["session"]["session_id"] not in old_ids)
-        time.sleep(1)
+        wait_until(lambda: get_mount_status(reader)["blocked_operation_count"] == 0)
         (writer / "file").unlink(missing_ok=True)
         run_epochfs("flush", writer)
         try:

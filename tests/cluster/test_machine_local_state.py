@@ -6,7 +6,7 @@ import os
 import select
 import subprocess
 import sys
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 import pytest
 from harness import wait_until
@@ -69,7 +69,5 @@ def test_a_cycle_of_lock_waits_across_mounts_fails_with_edeadlk(directories):
             assert process.stdout.readline() == b"\n"
         for process in processes:
             os.write(process.stdin.fileno(), b"\n")
-        with suppress(TimeoutError):
-            wait_until(lambda: all(process.poll() is not None for process in processes), 5)
-        if {process.poll() for process in processes} != {0, errno.EDEADLK}:
-            pytest.fail("no call failed with EDEADLK")
+        wait_until(lambda: all(process.poll() is not None for process in processes))
+        assert {process.poll() for process in processes} == {0, errno.EDEADLK}
