@@ -1,6 +1,6 @@
 # Bug 109: one lookup that waits for a cut office blocks its sibling trees
 
-Status: partly fixed.
+Status: open.
 
 ## Found by
 
@@ -8,31 +8,27 @@ An independent tester (a model).
 
 ## Symptom
 
-While one `stat` waited for a cut office, a `mkdir` in the same directory and a read in a sibling tree blocked
+While one `stat` waits for a cut office, a `mkdir` in the same directory and a read in a sibling tree block
 too.
 
 ## Cause
 
 `lookup_slow` holds the directory's lock in shared mode during the LOOKUP (`fs/namei.c`). The `mkdir` queues
-for it, and later lookups queue behind the `mkdir`.
+for it, and later lookups queue behind the `mkdir`. Only a reply releases the lock, and a reply needs
+attributes that are unknown.
 
-## Fix
+## Failed attempts
 
-After 2 s, the LOOKUP of a `stat` fails with `ESTALE`. The kernel restarts the call, which then waits in the
-permission check of the directory, without the lock.
+After 2 s, the LOOKUP of a `stat` failed with `ESTALE`, and the restarted call waited in the permission check
+of the directory, without the lock. That passed the script, but caused [bug
+529](bug-529-blocked-stat-gives-estale.md), and was undone. It could not cover `open`, which `do_filp_open`
+restarts only once.
 
-## What remains
+## Next step
 
-Any other call, and a `stat` that the daemon cannot inspect or has just restarted, still holds the lock. Only
-a reply releases it, and a reply needs attributes that are unknown. `do_filp_open` restarts an `open` once,
-where `vfs_statx` allows three restarts. Spending that one would let a later moved directory fail the call
-with `ESTALE`, and a wrong answer is worse than a wait.
+`vfs_statx` allows three restarts, but the daemon counts one. Counting them may make that attempt safe.
 
 ## Tests
 
-`tests/reproducers/sharing/blocked_lookup_blocks_sibling_trees.py` was an expected failure, and passes.
-`tests/cluster/test_blocked_lookups.py` has an expected failure for `open`.
-
-## Cost
-
-One timer for each lookup that waits.
+`tests/reproducers/sharing/blocked_lookup_blocks_sibling_trees.py` and `tests/cluster/test_blocked_lookups.py`
+are expected failures.

@@ -3,15 +3,15 @@
 import subprocess
 
 import pytest
-from harness import TIMEOUT_SECONDS, wait_until
+from harness import wait_until
 
 LOCK_STAYS_HELD = pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="bug 109: only a stat is restarted"
+    raises=pytest.fail.Exception, strict=True, reason="bug 109: the lookup holds the lock"
 )
 
 
-@pytest.mark.parametrize("program", ["stat", pytest.param("cat", marks=LOCK_STAYS_HELD)])
-def test_a_blocked_lookup_does_not_block_its_directory(start_cluster, program):
+@LOCK_STAYS_HELD
+def test_a_blocked_lookup_does_not_block_its_directory(start_cluster):
     cluster = start_cluster(servers=1, sites=2, rtt="2ms", lease="3s")
     cut_mount, mount = cluster.mounts
     for index in range(12):
@@ -26,11 +26,11 @@ def test_a_blocked_lookup_does_not_block_its_directory(start_cluster, program):
         return cluster.get_status(1)["kernel"]["request_counts"]["lookup"]
 
     previous_count = count_lookups()
-    with subprocess.Popen([program, mount / "private/0"], stdout=subprocess.DEVNULL) as reader:
+    with subprocess.Popen(["cat", mount / "private/0"], stdout=subprocess.DEVNULL) as reader:
         wait_until(lambda: count_lookups() > previous_count)
         with subprocess.Popen(["mkdir", mount / "second"]) as writer:
             try:
-                exit_status = writer.wait(TIMEOUT_SECONDS if program == "stat" else 10)
+                exit_status = writer.wait(10)
             except subprocess.TimeoutExpired:
                 exit_status = None
             reader_status = reader.poll()

@@ -40,9 +40,6 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
     child = operation.look_up_entry(directory_id, name);
   }
   if (!child && child.error().code != std::errc::no_such_file_or_directory) {
-    if (child.error().code == client::kWouldBlock && !request.is_held) {
-      watch_blocked_lookup(request, parent_id, name);
-    }
     return tl::unexpected(std::move(child.error()));
   }
   // Another client has moved the root of this mount into a directory that was below it.
