@@ -4,7 +4,7 @@ Trigger: a background process inherits a flock from a parent that exits, and los
 session expires. An unrelated shell then opens the lock file with `exec 9<`, which duplicates and
 closes a descriptor, and creates another file.
 Expected: the create succeeds.
-Control: the shell uses `exec 3<`, which closes no descriptor.
+Control: the shell opens /dev/null instead.
 """
 
 import time
@@ -23,7 +23,8 @@ def run_case():
         time.sleep(6)
         cluster.heal_partitions()
         require_within(lambda: cluster.count_sessions(0) > 1)
-        script = f"exec {3 if IS_CONTROL else 9}<{lock_path} && echo x > {other_path} && echo ok"
+        opened_path = "/dev/null" if IS_CONTROL else lock_path
+        script = f"exec 9<{opened_path} && echo x > {other_path} && echo ok"
         return "ok", cluster.run_shell(script, 10)
 
 
