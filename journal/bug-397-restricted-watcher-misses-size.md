@@ -19,7 +19,7 @@ The watcher then refreshes the file under a lease, which recalls those keys.
 
 ## What remains
 
-That first size arrives a few round trips after the writer's call. The recall cannot complete earlier, because it
+If the key is an ancestor's (see bug 521), that first size arrives a few round trips after the writer's call. The recall cannot complete earlier, because it
 waits for that call.
 
 ## Tests

@@ -385,8 +385,9 @@ def test_a_hidden_mkdir_of_a_moved_directory_gets_no_estale(start_cluster, tmp_p
     for name in ("old/moved", "new", "source", "target"):
         (cluster.mounts[0] / name).mkdir(parents=True)
     (cluster.mounts[0] / "source/file").touch()
-    with mount_in_pid_namespace(cluster, tmp_path / "mount") as mount:
-        (mount / "old/moved").stat()
+    with mount_in_pid_namespace(cluster, tmp_path / "mount") as mount, os.scandir(
+        mount / "old/moved"
+    ):
         # A mount point keeps the daemon from following the move.
         subprocess.run(["mount", "-t", "tmpfs", "none", mount / "new"], check=True)
         try:

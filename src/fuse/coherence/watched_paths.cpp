@@ -64,18 +64,28 @@ Result<void> Coherence::update_path(AccessUpdate& update, client::Operation& ope
   return {};
 }
 
-// After an exchange, `path` has the dentry of the other directory. Its failed revalidation would
+// After an exchange, `path` leads through another directory's dentry. Its failed revalidation would
 // detach the mounts beneath it, so a lookup first moves it to a temporary name.
 Result<void> Coherence::displace_directory(AccessUpdate& update, client::Operation& operation,
                                            const std::string& path) {
-  ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(update.inode_id));
-  const InodeId parent_id = access->parent_ids(0);
-  const size_t name_offset = path.rfind('/') + 1;
-  const InodeId other_id = inodes_.get_dentry_child(parent_id, path.substr(name_offset));
-  if (update.has_displaced_directory || other_id == 0 || other_id == update.inode_id ||
-      !inodes_.find_inode(other_id)->is_directory ||
-      inodes_.has_other_parent(other_id, parent_id) ||
-      !('/' + inodes_.find_path(other_id).value_or("")).ends_with('/' + path)) {
+  InodeId other_id = 0;
+  size_t name_offset = 0;
+  std::string prefix = path;
+  for (InodeId directory_id = update.inode_id; directory_id != root_id_;) {
+    ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(directory_id));
+    const InodeId parent_id = access->parent_ids(0);
+    const size_t offset = prefix.rfind('/') + 1;
+    if (const InodeId child_id = inodes_.get_dentry_child(parent_id, prefix.substr(offset));
+        child_id != 0 && child_id != directory_id && inodes_.find_inode(child_id)->is_directory &&
+        !inodes_.has_other_parent(child_id, parent_id) &&
+        ('/' + inodes_.find_path(child_id).value_or("")).ends_with('/' + prefix)) {
+      other_id = child_id;
+      name_offset = offset;
+    }
+    prefix.resize(offset == 0 ? 0 : offset - 1);
+    directory_id = parent_id;
+  }
+  if (update.has_displaced_directory || other_id == 0) {
     return {};
   }
   const Result<const proto::Access*> other = operation.get_access(other_id);

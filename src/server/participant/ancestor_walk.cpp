@@ -86,7 +86,8 @@ AncestorWalk::Node AncestorWalk::load_node(InodeId inode_id) {
     return {.verdict = Verdict::kUnreachable};
   }
   loaded_bytes_ += kNodeBytes;
-  if (tables_.leases.has_conflict(session_id_, make_key_range(inode_id, kAccessPosition),
+  if (inode_id != committed_id_ &&
+      tables_.leases.has_conflict(session_id_, make_key_range(inode_id, kAccessPosition),
                                   proto::LEASE_MODE_SHARED)) {
     contested_ids_.push_back(inode_id);
     return {.verdict = Verdict::kUndecided};

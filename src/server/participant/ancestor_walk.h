@@ -40,6 +40,8 @@ class AncestorWalk {
   void add_known_name(const KeyRange& range);
   // The credential has looked up a name of the object in an earlier session.
   void set_proven_object(InodeId inode_id) { proven_id_ = inode_id; }
+  // Only the object's committed record is read, so its own writer does not contest the verdict.
+  void set_committed_object(InodeId inode_id) { committed_id_ = inode_id; }
   // An id without an object is reachable, and so is an orphan that the session has open and
   // could reach at its unlink.
   Verdict judge_object(InodeId inode_id);
@@ -77,6 +79,7 @@ class AncestorWalk {
   const RemoteDirectories& remote_directories_;
   absl::btree_map<InodeId, Node> nodes_;
   absl::btree_set<std::pair<InodeId, InodeId>> known_links_;  // Parent and child.
+  InodeId committed_id_ = 0;
   InodeId proven_id_ = 0;
   uint64_t loaded_bytes_ = 0;
   size_t segment_budget_ = tables_.leases.get_options().max_segment_count;

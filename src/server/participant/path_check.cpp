@@ -90,6 +90,7 @@ bool PathCheck::is_unchanged(InodeId inode_id) const {
 bool PathCheck::judge_required_objects() {
   walk_ = std::make_unique<AncestorWalk>(tables_, context_.get_shard_id(), query_.session_id,
                                          CredentialRights(query_.credential), answers_);
+  walk_->set_committed_object(query_.committed_id);
   walk_->set_proven_object(query_.proven_id);
   for (const KeyRange& range : query_.required_ranges) {
     walk_->add_known_name(range);
@@ -195,6 +196,9 @@ PathQuery make_path_query(const proto::RelayedRequest& relayed) {
     query.required_ranges.push_back(make_key_range(range.inode_id(), kStatusPosition));
   }
   const auto& status_ids = acquire.committed_status_ids();
+  if (status_ids.size() == 1 && query.required_ranges.empty() && query.optional_ids.empty()) {
+    query.committed_id = status_ids[0];
+  }
   query.optional_ids.insert(query.optional_ids.end(), status_ids.begin(), status_ids.end());
   return query;
 }

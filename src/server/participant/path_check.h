@@ -25,6 +25,7 @@ struct PathQuery {
   std::vector<KeyRange> required_ranges;  // Each within one object.
   std::vector<InodeId> optional_ids;      // Unreachable if a decision would need a recall.
   InodeId proven_id = 0;                  // The object of a valid LookupProof.
+  InodeId committed_id = 0;               // The request asks for nothing but its committed status.
 };
 
 // Decides a PathQuery, and asks other shards about the ancestors that they hold.
