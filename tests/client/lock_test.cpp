@@ -78,6 +78,7 @@ TEST_F(Locks, OnlyTheNewestWaitOfACycleAcrossClientsAndShardsFails) {
     ASSERT_TRUE(try_lock(*clients.at(index), get_byte_lock(index, index)));
   }
   std::vector<std::shared_ptr<std::optional<LockResult>>> outcomes;
+  outcomes.reserve(3);
   for (uint64_t index = 0; index < 3; ++index) {
     outcomes.push_back(
         start_lock(*clients.at(index), get_byte_lock(index + 1, index), LockAction::kWait));

@@ -531,7 +531,6 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool was_absent_during_call(const SystemCall& call, InodeId parent_id,
                                             std::string_view name) const;
   void add_moved_entry(InodeId parent_id, std::string_view name, const SystemCall& call);
-  void watch_blocked_lookup(Request& request, InodeId parent_id, std::string_view name);
   [[nodiscard]] bool has_moved_entry(InodeId parent_id) const;
   void move_directory(InodeId parent_id, InodeId directory_id);
   void prepare_restart(InodeId parent_id, const SystemCall& call);

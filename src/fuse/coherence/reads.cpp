@@ -134,7 +134,7 @@ Result<void> Coherence::prepare_fill(Request& request, client::Operation& operat
     ASSIGN_OR_RETURN(request.is_unreserved, is_plain_read(request, mode));
   }
   if (!request.is_unreserved && !request.refuses_stores) {
-    const Result<void> result = reserve_pages(operation, request.file_id, request.range);
+    Result<void> result = reserve_pages(operation, request.file_id, request.range);
     if (result || result.error().code == client::kWouldBlock) {
       return result;
     }

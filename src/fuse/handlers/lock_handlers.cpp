@@ -80,7 +80,7 @@ Result<void> confirm_locked_size(FuseRequest& request, client::Operation& operat
   FuseAdapter& adapter = get_adapter(request.handle);
   if (!request.reply_to_signal) {
     const std::shared_ptr<const bool> is_revocable =
-        adapter.get_process_checks().get_lock_waiters().record_grant(lock.owner_id, was_unlocked);
+        adapter.get_process_checks().get_lock_waiters().record_grant(lock, was_unlocked);
     request.is_cancelled_by_any_signal = [is_revocable,
                                           start_time = std::chrono::steady_clock::now()] {
       return *is_revocable &&

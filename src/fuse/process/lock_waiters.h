@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <utility>
 
 #include "client/client.h"
 
@@ -30,8 +31,9 @@ class LockWaiters {
   // See ClientCallbacks.
   [[nodiscard]] bool is_process_waiting(uint64_t owner_id) const;
 
-  // Returns whether an unlock undoes this grant, which a later grant to the owner makes false.
-  [[nodiscard]] std::shared_ptr<const bool> record_grant(uint64_t owner_id, bool was_unlocked);
+  // Returns whether an unlock undoes this grant. A later grant on its file to its owner ends that.
+  [[nodiscard]] std::shared_ptr<const bool> record_grant(const client::FileLock& lock,
+                                                         bool was_unlocked);
 
  private:
   struct Waiter {
@@ -40,7 +42,7 @@ class LockWaiters {
   };
 
   std::list<Waiter> waiters_;
-  std::map<uint64_t, std::weak_ptr<bool>> latest_grants_;  // By owner id.
+  std::map<std::pair<InodeId, uint64_t>, std::weak_ptr<bool>> latest_grants_;  // By file and owner.
 };
 
 }  // namespace epochfs::fuse
