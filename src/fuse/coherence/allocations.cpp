@@ -86,7 +86,7 @@ Result<std::shared_ptr<const Coherence::Punch>> Coherence::prepare_punch(
     }
   }
   if (request.missed_lease_count > kMaxDownloadCount) {
-    used_ranges.clear();
+    used_ranges.resize(std::min<size_t>(used_ranges.size(), kMaxDownloadCount));
   }
   if (inode->may_be_mapped || !used_ranges.empty()) {
     const ByteRange first_part{range.begin, std::min(range.end, range.begin + kMiB)};

@@ -36,7 +36,9 @@ Result<bool> Coherence::check_dentry(Request& request, client::Operation& operat
   for (const RecalledNames::iterator recalled : find_recalled_names(entry.parent_id, entry.name)) {
     const InodeId old_id = recalled->first;
     const KernelInode* old_inode = inodes_.find_inode(old_id);
-    if (old_id == child_id || old_inode == nullptr ||
+    // vfs_rename sends no request if the source and the target have the same inode.
+    const bool is_source = entry.new_parent_id == 0 && old_id == request.renamed_inode_id;
+    if (old_id == child_id || is_source || old_inode == nullptr ||
         recalled->second.updated_thread_ids.contains(request.thread_id)) {
       continue;
     }
@@ -53,6 +55,9 @@ Result<bool> Coherence::check_dentry(Request& request, client::Operation& operat
   }
   if (is_outdated) {
     request.misapplied_inode_ids.push_back(child_id);
+  }
+  if (entry.new_parent_id != 0) {
+    request.renamed_inode_id = is_outdated ? 0 : child_id;
   }
   return is_outdated;
 }

@@ -66,6 +66,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   uint64_t lost_stores_end_offset = 0;
   // The inodes that this removal or rename changes either only in the kernel or only in the client.
   std::vector<InodeId> misapplied_inode_ids;
+  InodeId renamed_inode_id = 0;  // Of a rename whose source dentry is current.
   std::vector<PunchedPart> punched_parts;
   std::map<pid_t, std::optional<SystemCall>> inspected_calls;  // See Coherence::inspect_thread.
   std::function<void()> close_path;   // Set if the daemon has opened the inode for this request.

@@ -1,4 +1,4 @@
-# Bug 533: a temporary name blocks the root of a mount without root
+# Bug 535: a temporary name blocks the root of a mount without root
 
 Status: open.
 

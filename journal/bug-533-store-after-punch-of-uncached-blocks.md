@@ -1,0 +1,26 @@
+# Bug 533: a store after a punch of uncached blocks is lost
+
+Status: partly fixed.
+
+Found by an independent tester (a model).
+
+## Symptom
+
+A mapped store vanished despite `msync`, as in bug 9. The fix of bug 523 brought that back.
+
+## Cause
+
+After five downloads, the punch kept the content of no block, not even of the most recently filled one.
+
+## Fix
+
+It then keeps the most recently used ranges. A store to an older one is a case of bug 9.
+
+## Tests
+
+`tests/reproducers/history/store_after_punch_of_uncached_blocks_lost.py` failed before the fix, and passed in one
+run with it.
+
+## Cost
+
+A few more downloads.
