@@ -37,7 +37,8 @@ def write_unless_full(descriptor, data, offset):
 def repeat_call(path, flags, function, pause_seconds, start_times, index):
     descriptor = os.open(path, flags)
     while True:
-        struct.pack_into("d", start_times, 8 * index, time.monotonic())
+        # struct.pack_into would first store zeros, which another process can read.
+        memoryview(start_times).cast("d")[index] = time.monotonic()
         function(descriptor)
         time.sleep(pause_seconds)
 

@@ -22,7 +22,7 @@ def append_lines(path, counters, counter_index):
     descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
     for line_count in range(1, 1 << 60):
         os.write(descriptor, b"one line of the log\n")
-        struct.pack_into("q", counters, 8 * counter_index, line_count)
+        memoryview(counters).cast("q")[counter_index] = line_count
         time.sleep(0.02)
 
 

@@ -38,7 +38,7 @@ def claim_files(directory, shared_index, deadline):
             continue
         time.sleep(0.002)
         claim_index += 1
-        struct.pack_into("q", shared_index, 0, claim_index)
+        memoryview(shared_index).cast("q")[0] = claim_index
 
 
 def append_records(directory, shared_index, log_descriptor):
