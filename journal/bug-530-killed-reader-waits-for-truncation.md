@@ -1,6 +1,6 @@
 # Bug 530: a killed reader waits for another process's truncation
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -14,7 +14,7 @@ Each close by a killed process waited for the drop of the file's pages.
 
 ## Fix
 
-Only the close of a writable descriptor waits. That wait is a case of [bug 116](bug-116-unkillable-save.md).
+Only the close of a writable descriptor waits. It still does if the process never wrote, which has no test.
 
 ## Tests
 
