@@ -1,6 +1,6 @@
 # Bug 61: open files lose their protection after an expiry
 
-Status: fixed.
+Status: partly fixed.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # Bug 507: a lock waiter overtakes earlier ones after a brief lock on its mount
 
-Status: fixed.
+Status: partly fixed.
 
 ## Found by
 
@@ -26,3 +26,8 @@ passed with the fix.
 ## Cost
 
 `LockReply` has a new field.
+
+## What remains
+
+On an overloaded machine the script once saw two waiters swap their order, so it is marked as a race. The cause is
+unknown.

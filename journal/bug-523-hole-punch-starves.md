@@ -11,7 +11,7 @@ trip, and each remote write discarded them.
 
 ## Fix
 
-After five such downloads the punch keeps only its first 1 MiB.
+After five such downloads the punch keeps only its first 1 MiB, and four recently used ranges (bug 533).
 
 ## Tests
 

@@ -68,3 +68,17 @@ By a reviewer (a model) who wrote none of these changes. The verdicts come from 
 - `test_expired_open_files.py` did not wait for the stop, so the daemon could still answer the recall.
 - The test of a killed `write` loaded from a mapping while its daemon was stopped. Without a cached page it hung, as one
   run showed with an older binary. Another thread now makes the load.
+
+## Later replacements
+
+A second reviewer (a model) read the tests that changed between 14840dc and 144a4ff. These are weaker:
+
+| Test | What it no longer shows |
+|---|---|
+| `excluded_write`, `excluded_hidden_resize` in the kernel model | Both trust a global probe of the daemon, so they can hide a needless `ESTALE`, or an `EIO` on another file. |
+| The `PageCacheRace` fixture | It runs without watches. |
+| The 3 MiB write of `test_watches.py` | From untouched memory that write takes 68 s. |
+| `unmount_on_full_file_system_drops_saved_writes.py` | No store is discarded, so it does not guard bug 4. |
+| `test_blocked_lookups.py` | The `stat` case of bug 109. |
+| The control that 5caad42 changed | A plain `exec 3<lock` fails too (bug 510). |
+| The test of bug 10 | A caller from another PID namespace. |

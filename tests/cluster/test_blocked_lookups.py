@@ -1,15 +1,18 @@
 """A call waits for a tree of a cut office, beside changes of its parent directory."""
 
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import wait_until
+from posix_support import needs_root
 
 LOCK_STAYS_HELD = pytest.mark.xfail(
     raises=pytest.fail.Exception, strict=True, reason="bug 109: the lookup holds the lock"
 )
 
 
+@needs_root
 @LOCK_STAYS_HELD
 def test_a_blocked_lookup_does_not_block_its_directory(start_cluster):
     cluster = start_cluster(servers=1, sites=2, rtt="2ms", lease="3s")
@@ -21,13 +24,8 @@ def test_a_blocked_lookup_does_not_block_its_directory(start_cluster):
         (cut_mount / "private" / str(index)).write_text("output")
     (mount / "first").mkdir()
     cluster.partition("site-0")
-
-    def count_lookups():
-        return cluster.get_status(1)["kernel"]["request_counts"]["lookup"]
-
-    previous_count = count_lookups()
     with subprocess.Popen(["cat", mount / "private/0"], stdout=subprocess.DEVNULL) as reader:
-        wait_until(lambda: count_lookups() > previous_count)
+        wait_until(lambda: "lookup_slow" in Path(f"/proc/{reader.pid}/stack").read_text())
         with subprocess.Popen(["mkdir", mount / "second"]) as writer:
             try:
                 exit_status = writer.wait(10)

@@ -14,7 +14,7 @@ namespace epochfs::fuse {
 namespace {
 
 constexpr uint64_t kMaxErasedBytes = 4 * kMiB;
-// Another client's writes can discard each download, so a punch then keeps only its first MiB.
+// Another client's writes can discard each download, so a punch then keeps only this many ranges.
 constexpr uint8_t kMaxDownloadCount = 4;
 constexpr size_t kMaxFilledRangeCount = 256;
 
@@ -86,6 +86,8 @@ Result<std::shared_ptr<const Coherence::Punch>> Coherence::prepare_punch(
     }
   }
   if (request.missed_lease_count > kMaxDownloadCount) {
+    std::erase_if(used_ranges,
+                  [&](const ByteRange& used) { return !intersect_ranges(used, range); });
     used_ranges.resize(std::min<size_t>(used_ranges.size(), kMaxDownloadCount));
   }
   if (inode->may_be_mapped || !used_ranges.empty()) {
