@@ -24,3 +24,8 @@ The check of a destination includes its overdraft.
 ## Cost
 
 A move can use up the overdraft of its destination.
+
+## One unexplained failure
+
+On an overloaded machine at 2d7d2af, the last of three replicas had not moved after 30 s. Its logs were not kept, and
+52 further runs passed.

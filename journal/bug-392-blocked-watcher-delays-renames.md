@@ -25,3 +25,5 @@ walk from the directory would stop programs that use neither the cut office nor 
 ## Tests
 
 `tests/reproducers/programs/cut_office_stalls_unrelated_directory_renames.py` is an expected failure.
+
+The script passed in one of three later runs, so it is marked as a race.

@@ -82,3 +82,7 @@ A second reviewer (a model) read the tests that changed between 14840dc and 144a
 | `test_blocked_lookups.py` | The `stat` case of bug 109. |
 | The control that 5caad42 changed | A plain `exec 3<lock` fails too (bug 510). |
 | The test of bug 10 | A caller from another PID namespace. |
+
+A third reviewer (a model) judged two changes of cdd6763 looser, and both were then tightened as it proposed. One old
+`stat` is still an expected failure (bug 537), and the test of a wrong clock allows 250 ms for a round trip.
+`test_blocked_lookups.py` now needs root.

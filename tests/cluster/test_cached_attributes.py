@@ -242,7 +242,9 @@ def test_late_reply_does_not_hide_a_change_by_the_same_mount(directories, change
             time.sleep(0.001)
             change_directory(path, index)
             time.sleep(0.001)
-            stale_count += path.stat().st_ctime_ns <= previous_time_ns
-            assert stale_count <= 1
+            if path.stat().st_ctime_ns <= previous_time_ns:
+                assert path.stat().st_ctime_ns > previous_time_ns  # A late reply would stay cached.
+                stale_count += 1
+                assert stale_count == 1
     if stale_count:
         pytest.xfail("bug 537: one stat returned an old change time")

@@ -8,6 +8,7 @@ import pytest
 from harness import wait_until
 
 # A mount with a wrong clock knows the servers' time only within the round trip of a renewal.
+# That includes scheduling delays.
 MAX_ROUND_TRIP_NS = 250_000_000
 # The shift applies only while the marker file exists, so the mount starts with valid certificates.
 SHIFTED_CLOCK_SOURCE = """
@@ -40,7 +41,7 @@ def test_a_mount_with_a_wrong_clock_keeps_times_in_order(
     marker_path.touch()
     builder, workstation = cluster.mounts
 
-    times_ns = [time.time_ns() - MAX_ROUND_TRIP_NS]
+    times_ns = [time.time_ns() - MAX_ROUND_TRIP_NS * (shift_seconds < 0)]
     for _ in range(3):
         (workstation / "source").write_text("source")
         times_ns.append((builder / "source").stat().st_mtime_ns)
@@ -48,6 +49,6 @@ def test_a_mount_with_a_wrong_clock_keeps_times_in_order(
         times_ns.append((workstation / "output").stat().st_mtime_ns)
         os.utime(workstation / "source")
         times_ns.append((builder / "source").stat().st_mtime_ns)
-    times_ns.append(time.time_ns() + MAX_ROUND_TRIP_NS)
+    times_ns.append(time.time_ns() + MAX_ROUND_TRIP_NS * (shift_seconds > 0))
 
     assert times_ns == sorted(set(times_ns))
