@@ -16,3 +16,7 @@ See [bug 345](bug-345-reserved-store-raises-sigbus.md), which has the fix.
 
 `tests/reproducers/data/store_to_allocated_page_raises_sigbus.py` failed before the fix, and passed in one run with
 it.
+
+## Cost
+
+None unless the file system is full.

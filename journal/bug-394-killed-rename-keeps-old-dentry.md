@@ -21,3 +21,7 @@ mount.
 ## Tests
 
 `tests/reproducers/programs/killed_rename_breaks_working_directory.py` passes.
+
+## Cost
+
+None for a call that is not killed. Not measured.

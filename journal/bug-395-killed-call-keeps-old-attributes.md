@@ -19,3 +19,7 @@ The cancellation of an applied mutation starts an update of the mount's own kern
 ## Tests
 
 `tests/reproducers/programs/killed_call_leaves_own_kernel_outdated.py` passes.
+
+## Cost
+
+One update of the mount's own kernel after each killed call. Not measured.

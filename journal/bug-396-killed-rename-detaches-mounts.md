@@ -19,3 +19,7 @@ Such a request for a directory fails with `ECANCELED`, which its killed caller n
 ## Tests
 
 `tests/reproducers/programs/killed_unapplied_rename_detaches_mounts.py` passes.
+
+## Cost
+
+None: only the error code of a killed call changes.

@@ -16,3 +16,7 @@ See [bug 502](bug-502-locked-write-overwrites-saved-record.md), which has the fi
 
 `tests/reproducers/programs/locked_append_has_wrong_offset.py` failed before the fix, and passed in one run with
 it.
+
+## Cost
+
+That of [bug 65](bug-065-offset-after-append.md).

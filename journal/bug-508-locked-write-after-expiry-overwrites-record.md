@@ -13,3 +13,7 @@ fix.
 
 `tests/reproducers/programs/locked_write_after_expiry_overwrites_record.py` failed before the fix, and passed in
 one run with it.
+
+## Cost
+
+That of [bug 65](bug-065-offset-after-append.md).

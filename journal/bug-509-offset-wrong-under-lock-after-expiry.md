@@ -13,3 +13,7 @@ fix.
 
 `tests/reproducers/programs/offset_wrong_under_lock_after_expiry.py` failed before the fix, and passed in one run
 with it.
+
+## Cost
+
+That of [bug 65](bug-065-offset-after-append.md).
