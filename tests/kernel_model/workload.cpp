@@ -90,9 +90,8 @@ class Program {
 
   void touch_file() { process_.touch_file(kFiles[0]); }
   void change_mode() {
-    // The groups of a hidden thread are unknown, so the group is never denied more than others.
     mode_t mode = random_.draw_below(0100) << 3;
-    mode |= draw_one_of(random_, {0, S_IRWXG | S_IRWXO});
+    mode |= draw_one_of(random_, {0, S_IRWXO});
     process_.set_mode(draw_one_of(random_, {kFiles[0], kDirectories[1]}), mode);
   }
 
