@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <thread>
 
 #include "client/attribute_conversion.h"
 #include "import/directory_access.h"
@@ -33,6 +34,19 @@ Result<void> check_source_ancestors(const SourceAncestor* ancestor) {
     RETURN_IF_ERROR(reopen_ancestor(*ancestor));
   }
   return {};
+}
+
+ImportState::FileKey get_file_key(const SourceObject& source) {
+  return {get_link_key(source), source.birth_time_ns};
+}
+
+// While `source` is open, no other file gets its inode number. Waits until such a file would have
+// another change time, if its file system counts whole seconds.
+void wait_for_next_change_time(const SourceObject& source) {
+  const timespec& change_time = source.attributes.st_ctim;
+  while (change_time.tv_nsec == 0 && change_time.tv_sec == time(nullptr)) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
 }
 
 }  // namespace
@@ -89,9 +103,15 @@ Result<EntryGroup> EntryImporter::import_directory(TargetDirectory& parent, cons
 
 Result<void> EntryImporter::import_file(const std::shared_ptr<TargetDirectory>& parent,
                                         const std::string& name, const SourceObject& source) {
-  const ImportState::PendingLink link{parent, name, get_link_key(source)};
+  const ImportState::PendingLink link{parent, name, get_file_key(source),
+                                      client::get_time_ns(source.attributes.st_ctim)};
   const bool has_other_names = source.attributes.st_nlink > 1;
-  if (has_other_names && !state_.claim_file(link, worker_index_)) {
+  const Result<bool> is_first_name =
+      has_other_names ? state_.claim_file(link, worker_index_) : true;
+  if (!is_first_name) {
+    state_.report_failure(get_source_path(*parent, name), is_first_name.error());
+  }
+  if (!is_first_name.value_or(false)) {
     return {};
   }
   ASSIGN_OR_RETURN(const std::optional<TargetObject> existing, find_existing(*parent, name));
@@ -104,6 +124,7 @@ Result<void> EntryImporter::import_file(const std::shared_ptr<TargetDirectory>& 
   }
   if (has_other_names) {
     state_.record_copy(link, copy);
+    wait_for_next_change_time(source);
   }
   return {};
 }
@@ -304,7 +325,8 @@ Result<void> EntryImporter::replace_unconfirmed_copy(ImportState::PendingLink& l
   const Result<SourceObject> source = open_source_path(get_source_path(*link.parent, link.name),
                                                        client::get_type_bits(object.access.type()));
   InodeId inode_id = 0;
-  if (source && get_link_key(*source) == link.key) {
+  if (source &&
+      link.is_same_file(get_file_key(*source), client::get_time_ns(source->attributes.st_ctim))) {
     ASSIGN_OR_RETURN(inode_id, replace_file(*link.parent, link.name, existing, *source));
     link.is_finished = true;
   }
@@ -328,7 +350,8 @@ Result<void> EntryImporter::create_link(const ImportState::PendingLink& link) {
     return {};
   }
   // The data was read by another name, and possibly after this one was removed or closed.
-  if (const Result<void> result = check_source_path(*link.parent->source, link.name, link.key);
+  if (const Result<void> result =
+          check_source_path(*link.parent->source, link.name, link.key.first);
       !result) {
     state_.report_failure(get_source_path(*link.parent, link.name), result.error());
     return {};

@@ -7,9 +7,14 @@
 
 namespace epochfs::tree_import {
 
-bool ImportState::claim_file(const PendingLink& link, size_t worker_index) {
+Result<bool> ImportState::claim_file(const PendingLink& link, size_t worker_index) {
   const std::scoped_lock lock(mutex_);
-  const auto [claim, is_first] = claims_.try_emplace(link.key, Claim{.worker_index = worker_index});
+  const auto [claim, is_first] = claims_.try_emplace(
+      link.key, Claim{.worker_index = worker_index, .change_time_ns = link.change_time_ns});
+  if (!link.is_same_file(link.key, claim->second.change_time_ns)) {
+    return make_error(std::errc::resource_unavailable_try_again,
+                      "it has several names, and was changed or replaced during the import");
+  }
   if (!is_first) {
     ++link.parent->unfinished_count;
     links_by_worker_[claim->second.worker_index].push_back(link);
@@ -27,7 +32,7 @@ void ImportState::record_copy(const PendingLink& link, Copy copy) {
   }
 }
 
-ImportState::Copy ImportState::find_copy(LinkKey key) {
+ImportState::Copy ImportState::find_copy(const FileKey& key) {
   const std::scoped_lock lock(mutex_);
   return claims_[key].copy;
 }

@@ -34,12 +34,20 @@ class ImportState {
  public:
   // A file with several names, as its device and inode number in the source.
   using LinkKey = std::pair<dev_t, ino_t>;
+  // The birth time distinguishes files that have had the same inode number.
+  using FileKey = std::pair<LinkKey, std::optional<int64_t>>;
   struct PendingLink {
     std::shared_ptr<TargetDirectory> parent;
     std::string name;
-    LinkKey key;
+    FileKey key;
+    int64_t change_time_ns = 0;
     bool is_counted = false;
     bool is_finished = false;
+
+    // Without a birth time, only an unchanged file is known to be the same.
+    [[nodiscard]] bool is_same_file(const FileKey& other_key, int64_t other_change_time_ns) const {
+      return key == other_key && (key.second || change_time_ns == other_change_time_ns);
+    }
   };
   struct Copy {
     InodeId inode_id = 0;    // 0 if the file has no copy.
@@ -56,11 +64,12 @@ class ImportState {
   [[nodiscard]] WorkQueue& get_queue() { return queue_; }
 
   // Returns true for the first name of a file. That worker copies the file, calls record_copy, and
-  // later creates the further names, because its session holds the lease on the copy.
-  [[nodiscard]] bool claim_file(const PendingLink& link, size_t worker_index);
+  // later creates the further names, because its session holds the lease on the copy. Fails if
+  // `link` may name another file than the first name did.
+  [[nodiscard]] Result<bool> claim_file(const PendingLink& link, size_t worker_index);
   // A reused copy may be replaced later, so its first name becomes a pending link too.
   void record_copy(const PendingLink& link, Copy copy);
-  [[nodiscard]] Copy find_copy(LinkKey key);
+  [[nodiscard]] Copy find_copy(const FileKey& key);
   // Returns the further names of the worker's files, grouped by directory.
   [[nodiscard]] std::vector<PendingLink> take_links(size_t worker_index);
 
@@ -85,6 +94,7 @@ class ImportState {
  private:
   struct Claim {
     size_t worker_index = 0;
+    int64_t change_time_ns = 0;
     Copy copy;
   };
 
@@ -96,7 +106,7 @@ class ImportState {
   std::atomic<uint64_t> unchanged_count_ = 0;
   std::atomic<uint64_t> failure_count_ = 0;
   std::mutex mutex_;
-  absl::flat_hash_map<LinkKey, Claim> claims_;
+  absl::flat_hash_map<FileKey, Claim> claims_;
   std::vector<DeferredAccess> deferred_accesses_;
   std::set<std::string> different_paths_;  // Each ends with a slash.
   std::vector<std::vector<PendingLink>> links_by_worker_;

@@ -83,6 +83,17 @@ Result<std::string> read_symlink_target(int descriptor) {
   return target;
 }
 
+Result<std::optional<int64_t>> read_birth_time(int descriptor) {
+  struct statx status{};
+  if (statx(descriptor, "", AT_EMPTY_PATH, STATX_BTIME, &status) != 0) {
+    return make_system_error("cannot examine it");
+  }
+  if ((status.stx_mask & STATX_BTIME) == 0) {
+    return std::nullopt;
+  }
+  return client::get_time_ns({status.stx_btime.tv_sec, status.stx_btime.tv_nsec});
+}
+
 // O_NONBLOCK keeps the call from waiting if the name has become a FIFO.
 FileDescriptor open_entry(int directory_descriptor, const std::string& name, bool is_readable) {
   const int flags = O_CLOEXEC | O_NOFOLLOW | (is_readable ? O_NONBLOCK | O_NOCTTY : O_PATH);
@@ -156,6 +167,9 @@ Result<SourceObject> open_source_object(int directory_descriptor, const SourceEn
                       "its type changed during the import");
   }
   RETURN_IF_ERROR(read_access(descriptor, is_readable, object));
+  if (!S_ISDIR(attributes.st_mode) && attributes.st_nlink > 1) {
+    ASSIGN_OR_RETURN(object.birth_time_ns, read_birth_time(descriptor));
+  }
   return object;
 }
 

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -24,6 +25,8 @@ struct SourceEntry {
 
 struct SourceObject {
   struct stat attributes{};
+  // Only for a file with several names, and if its file system reports it.
+  std::optional<int64_t> birth_time_ns;
   FileDescriptor descriptor;  // Open for reading, for a regular file or a directory.
   // Without parents, and without the extended attributes that epochfs cannot store.
   proto::Access access;

@@ -165,28 +165,37 @@ Result<void> TargetWriter::finish_object(InodeId inode_id, const SourceObject& s
   return set_attributes(inode_id, changes);
 }
 
-// The object is closed to everyone while its owner and attributes are a mixture of both states.
+// While the extended attributes are a mixture of both states, only the readers of both have access.
 Result<void> TargetWriter::replace_access(InodeId inode_id, const proto::Access& current,
                                           const proto::Access& access) {
   if (are_equal(current, access)) {
     return {};
   }
-  client::AttributeChanges closing{
-      .mode = 0, .user_id = access.user_id(), .group_id = access.group_id()};
-  if (find_extended_attribute(current, kAccessAclName) != nullptr) {
-    closing.extended_attribute = {kAccessAclName, std::nullopt};
-  }
-  RETURN_IF_ERROR(set_attributes(inode_id, closing));
-  for (const proto::Access* state : {&current, &access}) {
-    for (const proto::ExtendedAttribute& attribute : state->extended_attributes()) {
-      if (attribute.name() != kAccessAclName) {
-        RETURN_IF_ERROR(set_attributes(
-            inode_id, {.extended_attribute = make_attribute_change(access, attribute.name())}));
-      }
+  for (const proto::ExtendedAttribute& attribute : current.extended_attributes()) {
+    const client::ExtendedAttributeChange change = make_attribute_change(access, attribute.name());
+    if (attribute.name() != kAccessAclName && !change.value) {
+      RETURN_IF_ERROR(set_attributes(inode_id, {.extended_attribute = change}));
     }
   }
-  return set_attributes(inode_id, {.mode = access.mode(),
-                                   .extended_attribute = copy_attribute(access, kAccessAclName)});
+  const std::optional<proto::Access> interim_access = make_interim_access(current, access);
+  RETURN_IF_ERROR(replace_permissions(inode_id, current, interim_access.value_or(access)));
+  for (const proto::ExtendedAttribute& attribute : access.extended_attributes()) {
+    if (attribute.name() != kAccessAclName) {
+      RETURN_IF_ERROR(set_attributes(
+          inode_id, {.extended_attribute = copy_attribute(access, attribute.name())}));
+    }
+  }
+  return interim_access ? replace_permissions(inode_id, *interim_access, access) : Result<void>();
+}
+
+Result<void> TargetWriter::replace_permissions(InodeId inode_id, const proto::Access& current,
+                                               const proto::Access& access) {
+  client::AttributeChanges changes{
+      .mode = access.mode(), .user_id = access.user_id(), .group_id = access.group_id()};
+  if (copy_attribute(current, kAccessAclName) || copy_attribute(access, kAccessAclName)) {
+    changes.extended_attribute = make_attribute_change(access, kAccessAclName);
+  }
+  return set_attributes(inode_id, changes);
 }
 
 Result<void> TargetWriter::set_times(InodeId inode_id, const timespec& access_time,

@@ -54,6 +54,9 @@ class TargetWriter {
                          const timespec& modification_time);
 
  private:
+  // Changes the owner, the group, the mode and the access ACL in one mutation.
+  Result<void> replace_permissions(InodeId inode_id, const proto::Access& current,
+                                   const proto::Access& access);
   Result<void> set_attributes(InodeId inode_id, const client::AttributeChanges& changes);
 
   admin::BlockingClient& client_;

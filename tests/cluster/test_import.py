@@ -12,6 +12,10 @@ from posix_support import FILE_CAPABILITY, USER_ID, needs_root, run_as_user
 from sample_trees import MIB, create_files, create_sample_tree, describe_tree
 
 
+class PermissionsWithheld(Exception):
+    """The copy lacks permissions that its source has always granted."""
+
+
 def get_import_arguments(cluster, source, destination, credential=None):
     credential = credential or cluster.directory / "credentials/admin.pem"
     config = cluster.directory / "cluster.toml"
@@ -290,6 +294,11 @@ def list_permissions(path):
         ((1, 10, "g::rwx,o::-"), (1, 10, "g::rwx,g:11:rx,o::-")),
         ((1, 10, "g::rx,o::-"), (1, 11, "g::rx,g:10:rx,o::-")),
         ((1, 10, "g::rx,o::-"), (2, 10, "g::rx,o::-")),
+        pytest.param(
+            (1, 10, "g::rx,o::-"),
+            (1, 10, "g::rx,u:2:x,o::-"),
+            marks=pytest.mark.xfail(raises=PermissionsWithheld, strict=True, reason="bug 340"),
+        ),
     ],
 )
 def test_restricted_directory_withholds_only_new_permissions(
@@ -305,4 +314,7 @@ def test_restricted_directory_withholds_only_new_permissions(
         (source / "key").unlink(missing_ok=True)
 
     expected = source_permissions[0] & source_permissions[1]
-    assert expected and list_permissions(destination) == expected
+    actual = list_permissions(destination)
+    assert actual and actual <= expected
+    if actual != expected:
+        raise PermissionsWithheld(expected - actual)

@@ -3,18 +3,22 @@
 Trigger: during the import, a file with two names, both in 0700 directories, is deleted after its
 copy. A new public file with two names then gets its inode number, as is usual on ext4. The import
 is paused meanwhile, to fix the order.
-Expected: another user reads the content of the public file from its copy.
+Expected: another user reads the content of the public file from its copy. With
+--no-birth-time the source reports no birth times, so the import skips that file and fails.
 Control: the private file is deleted after the public one is created.
 """
 
 import os
 import signal
+import sys
 from pathlib import Path
 
 from support.cluster import start_cluster
 from support.disks import mount_new_image
 from support.processes import EPOCHFS, require_within, run_command
 from support.runner import IS_CONTROL, run_reproducer
+
+HAS_BIRTH_TIME = "--no-birth-time" not in sys.argv
 
 
 def has_open_file(pid, paths):
@@ -38,7 +42,8 @@ def remove_linked_file(paths):
 def run_case():
     with start_cluster("--servers=1", "--mounts=1", "--edges=0", "--rtt=2ms") as cluster:
         disk_path = cluster.work_directory / "disk"
-        mount_new_image(cluster.work_directory / "disk.img", disk_path, "1G")
+        inode_option = "-I256" if HAS_BIRTH_TIME else "-I128"
+        mount_new_image(cluster.work_directory / "disk.img", disk_path, "1G", inode_option)
         source_path = disk_path / "source"
         # The import visits the directory with the higher inode number first.
         public_path, private_path = source_path / "public", source_path / "private"
@@ -71,6 +76,8 @@ def run_case():
 
         exit_status = process.wait(60)
         path = cluster.get_path(0, "copy/public/output/file")
+        if not HAS_BIRTH_TIME and not IS_CONTROL:
+            return (1, False), (exit_status, os.path.exists(path))
         result = run_command("cat", path, user=65534, group=65534, extra_groups=[], check=False)
         return (0, "public"), (exit_status, result.stdout + result.stderr)
 

@@ -22,10 +22,11 @@ def attach_disk(cluster, name, size_bytes):
     cluster.wait_until_healthy()
 
 
-def mount_new_image(image_path, path, size):
+def mount_new_image(image_path, path, size, *mkfs_options):
     path.mkdir()
     run_command("truncate", "-s", size, image_path)
-    run_command("mkfs.ext4", "-q", "-E", "lazy_itable_init=1,lazy_journal_init=1", image_path)
+    lazy_options = ["-E", "lazy_itable_init=1,lazy_journal_init=1"]
+    run_command("mkfs.ext4", "-q", *lazy_options, *mkfs_options, image_path)
     run_command("mount", "-o", "loop,noinit_itable,noatime", image_path, path)
 
 
