@@ -108,9 +108,10 @@ Result<void> export_session(admin::AdminConnection& connection, const AdminOptio
                summary.partial_file_count);
   }
   if (!epochs.is_complete) {
-    return make_error(std::errc::timed_out,
-                      "the export is incomplete: too few edges of site {:?} answer",
-                      session->site_name());
+    return make_error(
+        std::errc::timed_out,
+        "the export is incomplete: too few edges of site {:?} answer with the session's log",
+        session->site_name());
   }
   return {};
 }

@@ -32,6 +32,8 @@ struct AuthorityOptions {
 
 struct ListOptions : AuthorityOptions {
   bool is_json = false;
+  // With only the environment variables, an authority without revocations needs no cluster.
+  bool has_cluster_option = false;
 };
 
 struct RevokeOptions : AuthorityOptions {
@@ -140,7 +142,8 @@ Result<void> list_credentials(const ListOptions& options) {
                    net::CertificateAuthority::open(options.authority_directory));
   ASSIGN_OR_RETURN(const auto credentials, authority.list_credentials());
   std::set<uint64_t> revoked_ids = list_revoked_ids(authority, credentials);
-  if (!options.config_path.empty() && !options.credential_path.empty() && !revoked_ids.empty()) {
+  if (!options.config_path.empty() && !options.credential_path.empty() &&
+      (options.has_cluster_option || !revoked_ids.empty())) {
     ASSIGN_OR_RETURN(const auto connection, connect_to_cluster(options, authority));
     ASSIGN_OR_RETURN(const std::set<uint64_t> refused_ids,
                      admin::send_revocations(*connection, {}));
@@ -240,7 +243,13 @@ void add_list_command(CLI::App& parent) {
   for (const char* name : {"--config", "--credential"}) {
     command.get_option(name)->required(false);
   }
-  set_command_action(command, [options] { return list_credentials(*options); });
+  set_command_action(command, [options, &command] {
+    options->has_cluster_option =
+        std::ranges::any_of(command.parse_order(), [](const CLI::Option* option) {
+          return option->check_name("--config") || option->check_name("--credential");
+        });
+    return list_credentials(*options);
+  });
 }
 
 void add_revoke_command(CLI::App& parent) {

@@ -244,18 +244,26 @@ Result<void> EntryImporter::update_directory_access(TargetDirectory& target,
 Result<InodeId> EntryImporter::replace_file(TargetDirectory& parent, const std::string& name,
                                             const std::optional<TargetObject>& existing,
                                             const SourceObject& source) {
+  return replace_entry(parent, name, existing, [&](const std::string& new_name) {
+    return copy_file(parent, name, new_name, source);
+  });
+}
+
+Result<InodeId> EntryImporter::replace_entry(TargetDirectory& parent, const std::string& name,
+                                             const std::optional<TargetObject>& existing,
+                                             const CreateFunction& create_entry) {
   if (!existing || existing->access.type() == proto::FILE_TYPE_DIRECTORY) {
     ASSIGN_OR_RETURN(const bool is_name_free, prepare_name(parent, name, existing));
-    return is_name_free ? copy_file(parent, name, name, source) : 0;
+    return is_name_free ? create_entry(name) : 0;
   }
   const std::string temporary_name =
       fmt::format(".epochfs-import-{:016x}", get_entry_position(name));
   ASSIGN_OR_RETURN(const std::optional<TargetObject> remainder,
                    find_existing(parent, temporary_name));
   ASSIGN_OR_RETURN(const bool is_name_free, prepare_name(parent, temporary_name, remainder));
-  Result<InodeId> inode_id = is_name_free ? copy_file(parent, name, temporary_name, source) : 0;
+  Result<InodeId> inode_id = is_name_free ? create_entry(temporary_name) : 0;
   if (!inode_id) {
-    std::ignore = writer_.remove_entry(parent.inode_id, temporary_name, {.access = source.access});
+    std::ignore = writer_.remove_entry(parent.inode_id, temporary_name, {});
   } else if (*inode_id != 0) {
     RETURN_IF_ERROR(writer_.rename_entry(parent.inode_id, temporary_name, name));
   }
@@ -356,11 +364,14 @@ Result<void> EntryImporter::create_link(const ImportState::PendingLink& link) {
     state_.report_failure(get_source_path(*link.parent, link.name), result.error());
     return {};
   }
-  ASSIGN_OR_RETURN(const bool is_name_free, prepare_name(*link.parent, link.name, existing));
-  if (is_name_free) {
-    RETURN_IF_ERROR(writer_.link_object(inode_id, link.parent->inode_id, link.name));
-  }
-  if (is_name_free && !link.is_counted) {
+  const auto create_entry = [&](const std::string& new_name) {
+    return writer_.link_object(inode_id, link.parent->inode_id, new_name).map([&] {
+      return inode_id;
+    });
+  };
+  ASSIGN_OR_RETURN(const InodeId linked_id,
+                   replace_entry(*link.parent, link.name, existing, create_entry));
+  if (linked_id != 0 && !link.is_counted) {
     state_.count_entry(/*is_copied=*/true);
   }
   return {};

@@ -149,21 +149,29 @@ void handle_warmup(fuse::FuseAdapter& adapter, const ControlRequest& request,
     return;
   }
   // Other users cannot cause the recall of an object that no path lookup on this host has reached.
+  std::vector<InodeId> unknown_ids;
   std::erase_if(*ranges, [&](const client::DataRange& range) {
-    return !request.is_from_owner &&
-           adapter.get_coherence().get_inodes().find_inode(range.inode_id) == nullptr;
+    const bool is_unknown =
+        !request.is_from_owner &&
+        adapter.get_coherence().get_inodes().find_inode(range.inode_id) == nullptr;
+    if (is_unknown) {
+      unknown_ids.push_back(range.inode_id);
+    }
+    return is_unknown;
   });
   adapter.get_client().run_operation(
-      [ranges = *std::move(ranges), on_reply = std::move(on_reply)](client::Operation& operation) {
+      [ranges = *std::move(ranges), unknown_ids,
+       on_reply = std::move(on_reply)](client::Operation& operation) {
         const Result<client::CacheCapacity> result = operation.prefetch_data(ranges);
         if (result || result.error().code != client::kWouldBlock) {
-          on_reply(result.map([](const client::CacheCapacity& capacity) {
+          on_reply(result.map([&](const client::CacheCapacity& capacity) {
             return json{{"object_count", capacity.object_count},
                         {"block_count", capacity.block_count},
                         {"data_bytes", capacity.data_bytes},
                         {"prefetch_bytes", capacity.prefetch_bytes},
                         {"retained_bytes", capacity.retained_bytes},
-                        {"loss_count", capacity.loss_count}};
+                        {"loss_count", capacity.loss_count},
+                        {"unknown_ids", unknown_ids}};
           }));
         }
       });

@@ -1,5 +1,6 @@
 #include "mount/warmup.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <fts.h>
 #include <sys/stat.h>
@@ -9,6 +10,7 @@
 #include <cerrno>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -73,6 +75,11 @@ class Warmup {
   }
 
  private:
+  struct ListedName {
+    int64_t parent_index = 0;
+    std::string name;
+  };
+
   Result<void> load_files() {
     next_file_index_ = 0;
     progress_.loaded_bytes = 0;
@@ -94,7 +101,7 @@ class Warmup {
     if (!tree) {
       return make_system_error(fmt::format("cannot open {:?}", root));
     }
-    while (const FTSENT* entry = fts_read(tree.get())) {
+    while (FTSENT* entry = fts_read(tree.get())) {
       RETURN_IF_ERROR(add_path(*entry));
       on_progress_(progress_);
     }
@@ -104,7 +111,7 @@ class Warmup {
     return {};
   }
 
-  Result<void> add_path(const FTSENT& entry) {
+  Result<void> add_path(FTSENT& entry) {
     if (entry.fts_info == FTS_DNR || entry.fts_info == FTS_ERR || entry.fts_info == FTS_NS) {
       errno = entry.fts_errno;
       const auto error =
@@ -124,10 +131,59 @@ class Warmup {
                         "smaller tree, or mount with a larger -o memory_limit",
                         options_.path.string(), capacity_.object_count);
     }
-    if (entry.fts_info == FTS_F && !options_.is_metadata_only) {
-      add_file(*entry.fts_statp);
+    if ((entry.fts_info == FTS_D || entry.fts_info == FTS_F) && !options_.is_metadata_only) {
+      entry.fts_number = std::ssize(names_);
+      names_.push_back({entry.fts_parent->fts_number, entry.fts_name});
+      if (entry.fts_info == FTS_F) {
+        name_indexes_.emplace(entry.fts_statp->st_ino, entry.fts_number);
+        add_file(*entry.fts_statp);
+      }
     }
     return {};
+  }
+
+  [[nodiscard]] std::filesystem::path make_path(int64_t name_index) const {
+    const ListedName& listed = names_[name_index];
+    return name_index == 0 ? options_.path : make_path(listed.parent_index) / listed.name;
+  }
+
+  // Makes the kernel know the file again. Returns false if its path no longer leads to it.
+  [[nodiscard]] Result<bool> look_up_file(InodeId inode_id) const {
+    const std::string path = make_path(name_indexes_.at(inode_id));
+    struct stat status{};
+    if (stat(path.c_str(), &status) != 0 && errno != ENOENT) {
+      return make_system_error(fmt::format("cannot read {:?}", path));
+    }
+    return status.st_ino == inode_id;
+  }
+
+  // For a user who does not own the mount, the daemon loads only files that the kernel knows.
+  Result<void> load_ranges(json ranges) {
+    // The lookups of concurrent batches could evict each other.
+    std::unique_lock lock(lookup_mutex_, std::defer_lock);
+    for (int attempt_count = 0; attempt_count < kMaxPassCount; ++attempt_count) {
+      ASSIGN_OR_RETURN(const json reply,
+                       send_control_request(mount_, "warmup", {{"ranges", ranges}}));
+      const auto unknown_ids = reply.value("unknown_ids", std::set<InodeId>());
+      if (unknown_ids.empty()) {
+        return {};
+      }
+      if (!lock) {
+        lock.lock();
+      }
+      for (const json& range : std::exchange(ranges, json::array())) {
+        const auto inode_id = range[0].get<InodeId>();
+        ASSIGN_OR_RETURN(const bool is_missing,
+                         unknown_ids.contains(inode_id) ? look_up_file(inode_id) : false);
+        if (is_missing) {
+          ranges.push_back(range);
+        }
+      }
+    }
+    return make_error(std::errc::resource_unavailable_try_again,
+                      "the kernel forgets the files of {:?} before their data is loaded; run "
+                      "warmup as root or as the user who mounted",
+                      options_.path.string());
   }
 
   void add_file(const struct stat& status) {
@@ -168,7 +224,7 @@ class Warmup {
       json ranges = json::array();
       const uint64_t batch_bytes = take_batch(ranges);
       lock.unlock();
-      const Result<json> reply = send_control_request(mount_, "warmup", {{"ranges", ranges}});
+      const Result<void> reply = load_ranges(std::move(ranges));
       lock.lock();
       if (!reply) {
         load_error_ = reply.error();
@@ -203,6 +259,9 @@ class Warmup {
   const std::function<void(const WarmupProgress&)>& on_progress_;
   absl::flat_hash_set<InodeId> linked_ids_;  // Of the listed files with several links.
   uint64_t block_count_ = 0;
+  std::vector<ListedName> names_;                       // The first is the root of the tree.
+  absl::flat_hash_map<InodeId, int64_t> name_indexes_;  // Of the files.
+  std::mutex lookup_mutex_;
 
   std::mutex mutex_;  // Guards the following while data is loaded.
   WarmupProgress progress_;

@@ -353,6 +353,7 @@ void ShardLink::confirm_leader() {
   }
   bulk_bytes_at_replacement_.reset();
   probe_connections_.clear();
+  const bool is_reconnection = last_leader_id_.has_value();
   probe_target_id_ = last_leader_id_ = search_.get_candidate_id();
   if (std::exchange(is_leader_confirmed_, true)) {
     return;
@@ -363,6 +364,37 @@ void ShardLink::confirm_leader() {
   awaited_ids_.clear();
   for (auto& [request_id, request] : requests_) {
     transmit_request(request);
+  }
+  if (is_reconnection && handlers_.on_newer_map) {
+    request_leader_map();
+  }
+}
+
+// A server that has restarted with another cluster file has other sites within one version.
+void ShardLink::request_leader_map() {
+  proto::Message request;
+  request.mutable_cluster_map_request();
+  send_request(std::move(request), Channel::kControl, [this](const proto::Message& reply) {
+    const proto::ClusterMap& map = reply.cluster_map();
+    if (map.version() == options_.map_version && get_origin_id(map) == options_.map_origin_id &&
+        is_valid_cluster_map(map) && handlers_.on_newer_map) {
+      handlers_.on_newer_map(map);
+    }
+  });
+}
+
+// A restore returns the shard to servers that the link's map lists as removed. Only their leader
+// can report the loss of the history.
+void ShardLink::add_fallback_servers(const proto::ClusterMap& cluster_map) {
+  if (!is_valid_cluster_map(cluster_map) || options_.shard_id >= count_placements(cluster_map)) {
+    return;
+  }
+  ShardServers& servers = options_.servers;
+  for (const ServerId server_id : list_host_ids(get_placement(cluster_map, options_.shard_id))) {
+    if (server_id < servers.addresses.size() && !contains_server(servers.member_ids, server_id) &&
+        !contains_server(servers.fallback_ids, server_id)) {
+      servers.fallback_ids.push_back(server_id);
+    }
   }
 }
 
@@ -402,6 +434,7 @@ void ShardLink::request_bootstrap_map() {
       {.on_message =
            [this](const proto::Message& reply) {
              adopt_cluster_map(reply.cluster_map());
+             add_fallback_servers(reply.cluster_map());
              bootstrap_connection_.reset();
            },
        .on_closed = [this](const Error&) { bootstrap_connection_.reset(); }});

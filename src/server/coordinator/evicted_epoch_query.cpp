@@ -42,7 +42,7 @@ void EvictedEpochQuery::handle_reply(size_t edge_index, uint64_t credential_id,
     exhausted_edges_.add_answer(edge_index, {credential_id, reply});
   }
   if (!reply.epochs().empty() || exhausted_edges_.has_quorum()) {
-    reply.set_is_complete(reply.epochs().empty());
+    reply.set_is_complete(reply.epochs().empty() && exhausted_edges_.has_majority_of_logs());
     finish_query(std::move(reply));
   }
 }

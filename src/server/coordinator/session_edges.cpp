@@ -22,6 +22,7 @@ bool EdgeQuorumCounter::add_answer(size_t edge_index, const EdgeAnswer& answer) 
     return false;
   }
   ++expected_count_;
+  log_count_ += answer.was_attached || answer.is_complete ? 1 : 0;
   complete_count_ += answer.is_complete && has_expected_credential ? 1 : 0;
   return true;
 }

@@ -51,12 +51,15 @@ class EdgeQuorumCounter {
   // already answered.
   bool add_answer(size_t edge_index, const EdgeAnswer& answer);
   [[nodiscard]] bool has_quorum() const;
+  // Without one, all copies of a saved epoch may have been on disks that were emptied.
+  [[nodiscard]] bool has_majority_of_logs() const { return 2 * log_count_ > expected_ids_.size(); }
 
  private:
   std::vector<uint64_t> expected_ids_;                    // By edge index. 0 admits any credential.
   std::set<std::pair<uint64_t, uint64_t>> answered_ids_;  // Of the credential and the disk.
   size_t expected_count_ = 0;
   size_t complete_count_ = 0;
+  size_t log_count_ = 0;
 };
 
 }  // namespace epochfs::server
