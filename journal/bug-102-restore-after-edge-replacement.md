@@ -25,6 +25,13 @@ A second design kept the latest map outside the data directory, as evidence that
 data: a test copy on the same machine, from which the operator removes the edges, writes the same evidence, and the
 original would then end a recovery during an office cut. Only the operator can tell the two apart.
 
+A third design evicted a session once most of its edges report another disk id than at its attachment. That is beyond the
+fault limits, but a silent edge would then cost saves that waiting recovers.
+
+## Cost
+
+The objects of those sessions are unavailable until `admin evict`. Nothing is lost.
+
 ## Tests
 
 `tests/reproducers/faults/restore_after_edge_replacement_hangs.py` is an expected failure.

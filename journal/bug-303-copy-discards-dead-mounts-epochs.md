@@ -1,6 +1,6 @@
 # Bug 303: a restored copy discards the saved epochs of a mount that died before the backup
 
-Status: partly fixed.
+Status: fixed.
 
 ## Found by
 
@@ -18,24 +18,24 @@ told from the original after a move to a new address.
 
 ## Fix
 
-A discard is final only if it comes from the term of the shard that the client has used. After any other, the edge
-keeps the epochs and serves them to a later recovery. It drops such logs, oldest first, when a new epoch needs their
-space.
+A discard is final only if the client has used the leader that ended its session, if the client returns later, or if an
+administrator runs `admin discard`. After any other, the edge keeps the epochs and serves them to a later recovery.
+Edges before 0.3.0 discard at once.
 
-## Limit
+## Failed attempts
 
-The original must start before other sessions fill the edge's capacity, which is 8 GiB by default. Edges before 0.3.0
-discard at once.
-
-An edge keeps these logs if other files fill its disk. Its saves then wait for the datacenter, which loses nothing.
+The first fix let a full edge drop such logs, which still lost the saves and caused bug 534. Dropping only the epochs that
+preceded the expiry is wrong too: a copy can commit a tail of the Raft log that the original truncates.
 
 ## Tests
 
 `tests/reproducers/operator/restored_copy_discards_epochs_of_dead_mount.py` was an expected failure, and passes. So do
 `Restore.TheOriginalRecoversASessionThatACopyHasRecovered` and
-`EdgeStorage.RetainedLogsSurviveRestartsAndYieldTheirSpaceInTheOrderOfTheirDiscards`.
+`EdgeStorage.RetainedLogSurvivesRestartsAndAFullEdgeUntilItsFinalDiscard`.
+`Restore.EdgesKeepALogThatANewLeaderHasRecoveredUntilItsClientReturns` and
+`Eviction.DiscardFreesTheLogOfADeadClientThatANewLeaderHasRecovered` cover the release of the space.
 
 ## Cost
 
-A field in the discard and one in the edge's records. Logs that are discarded after a leader change, and those of
-mounts before 0.3.0, stay on the edge's disk within its capacity. `edge_stored_bytes` does not count them.
+A field in the discard and in the records of edges and shards. If a mount dies and its shard's leader changes before the
+recovery ends, its uncommitted epochs occupy the edges until `admin discard`. The leader logs that command.

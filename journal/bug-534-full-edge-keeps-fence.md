@@ -1,6 +1,6 @@
 # Bug 534: a full edge keeps the fence of a restored copy
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -15,8 +15,8 @@ fence.
 
 ## Fix
 
-None tried.
+A full edge no longer discards retained logs; see [bug 303](bug-303-copy-discards-dead-mounts-epochs.md) for the cost.
 
 ## Tests
 
-`tests/reproducers/operator/full_edge_keeps_fence_of_restored_copy.py` is an expected failure.
+`tests/reproducers/operator/full_edge_keeps_fence_of_restored_copy.py` was an expected failure, and passes.

@@ -178,9 +178,10 @@ void add_admin_command(CLI::App& parent) {
       ->type_name("DIR")
       ->required();
 
-  add_session_option(add_action(admin, options, "discard",
-                                "Delete the epochs of an evicted session from its edges",
-                                discard_session))
+  add_session_option(
+      add_action(admin, options, "discard",
+                 "Delete the epochs of an evicted or recovered session from its edges",
+                 discard_session))
       ->required();
 }
 

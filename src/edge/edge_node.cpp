@@ -183,8 +183,8 @@ class EdgeService final : public EdgeNode {
     return {};
   }
 
-  [[nodiscard]] Result<void> check_capacity(uint64_t size_bytes) {
-    if (!store_.ensure_capacity(size_bytes)) {
+  [[nodiscard]] Result<void> check_capacity(uint64_t size_bytes) const {
+    if (!store_.has_capacity(size_bytes)) {
       PROBE("edge.full");
       return make_error(std::errc::no_space_on_device,
                         "no capacity for size_bytes={} with stored_bytes={}", size_bytes,

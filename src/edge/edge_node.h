@@ -34,7 +34,7 @@ class EdgeNode {
  public:
   virtual ~EdgeNode() = default;
 
-  // The amount that counts against `capacity_bytes`, less the logs that would yield their space.
+  // The amount that counts against `capacity_bytes`.
   [[nodiscard]] virtual uint64_t get_stored_bytes() const = 0;
 };
 

@@ -59,17 +59,9 @@ SessionLog& EpochStore::find_or_create_log(SessionLogKey key) {
   return entry->second;
 }
 
-bool EpochStore::ensure_capacity(uint64_t change_set_bytes) {
-  if (options_.is_disk_full()) {
-    return false;
-  }
-  while (live_bytes_ + change_set_bytes + kRecordOverheadBytes > options_.capacity_bytes) {
-    if (retained_logs_.empty()) {
-      return false;
-    }
-    discard_log(logs_.at(retained_logs_.begin()->second));
-  }
-  return true;
+bool EpochStore::has_capacity(uint64_t change_set_bytes) const {
+  return !options_.is_disk_full() &&
+         live_bytes_ + change_set_bytes + kRecordOverheadBytes <= options_.capacity_bytes;
 }
 
 void EpochStore::append_epoch(SessionLog& log, proto::EdgeEpoch epoch) {
@@ -106,8 +98,7 @@ void EpochStore::fence_log(SessionLog& log) {
 
 void EpochStore::lift_fence(SessionLog& log, uint64_t fence_id) {
   if (log.is_fenced && !log.is_discarded && fence_id != 0 && fence_id == log.fence_id) {
-    end_retention(log);
-    log.retention_number = 0;
+    log.is_retained = false;
     log.is_fenced = false;
     write_state(log);
   }
@@ -116,7 +107,6 @@ void EpochStore::lift_fence(SessionLog& log, uint64_t fence_id) {
 void EpochStore::discard_log(SessionLog& log) {
   if (!std::exchange(log.is_discarded, true)) {
     log.is_fenced = true;
-    end_retention(log);
     write_state(log);
   }
 }
@@ -125,22 +115,8 @@ void EpochStore::retain_log(SessionLog& log) {
   log.fence_id = ++last_fence_id_;
   if (!log.is_discarded && !log.is_retained) {
     log.is_fenced = true;
-    log.retention_number = retained_logs_.empty() ? 1 : retained_logs_.rbegin()->first + 1;
-    begin_retention(log);
+    log.is_retained = true;
     write_state(log);
-  }
-}
-
-void EpochStore::begin_retention(SessionLog& log) {
-  log.is_retained = true;
-  retained_logs_.emplace(log.retention_number, log.key);
-  retained_bytes_ += log.charged_bytes;
-}
-
-void EpochStore::end_retention(SessionLog& log) {
-  if (std::exchange(log.is_retained, false)) {
-    retained_logs_.erase({log.retention_number, log.key});
-    retained_bytes_ -= log.charged_bytes;
   }
 }
 
@@ -165,7 +141,8 @@ void EpochStore::list_logs(ShardId shard_id, proto::EdgeRecoverReply& reply) con
        entry != logs_.end() && get_shard_id(entry->first.session_id) == shard_id &&
        std::cmp_less(reply.logs_size(), options_.retained_log_count);
        ++entry) {
-    if (const SessionLog& log = entry->second; !log.is_discarded && !log.is_retained) {
+    if (const SessionLog& log = entry->second;
+        !log.epochs.empty() || (!log.is_discarded && !log.is_retained)) {
       proto::EdgeLogSummary& summary = *reply.add_logs();
       summary.set_session_id(log.key.session_id);
       summary.set_credential_id(log.key.credential_id);
@@ -208,7 +185,7 @@ void EpochStore::replay_record(Position position, std::string_view bytes) {
   log.committed_sequence = std::max(log.committed_sequence, record.committed_sequence());
   log.is_fenced = record.is_fenced() || log.is_discarded;
   log.is_discarded |= record.is_discarded();
-  log.retention_number = record.retention_number();
+  log.is_retained = record.is_retained();
   advance_history_position(log, record.history_position());
   disk_id_ = record.disk_id() != 0 ? record.disk_id() : disk_id_;
   if (record.is_revoked()) {
@@ -236,9 +213,6 @@ void EpochStore::finish_replay(SessionLog& log) {
   }
   log.synced_sequence = end_sequence;
   log.fence_id = ++last_fence_id_;
-  if (log.retention_number != 0 && !log.is_discarded) {
-    begin_retention(log);
-  }
 }
 
 bool EpochStore::stores_revocation(const SessionLog& log) const {
@@ -253,7 +227,7 @@ void EpochStore::write_record(SessionLog& log, proto::EdgeLogRecord record) {
   record.set_committed_sequence(log.committed_sequence);
   record.set_is_fenced(log.is_fenced);
   record.set_is_discarded(log.is_discarded);
-  record.set_retention_number(log.retention_number);
+  record.set_is_retained(log.is_retained);
   if (log.history_position) {
     *record.mutable_history_position() = *log.history_position;
   }
@@ -270,8 +244,6 @@ void EpochStore::index_record(SessionLog& log, const proto::EdgeLogRecord& recor
   const LiveRecord live_record{&log, size_bytes + kRecordOverheadBytes};
   live_records_.emplace_hint(live_records_.end(), position, live_record);
   live_bytes_ += live_record.charged_bytes;
-  log.charged_bytes += live_record.charged_bytes;
-  retained_bytes_ += log.is_retained ? live_record.charged_bytes : 0;
   end_position_ = position + size_bytes;
 
   if (record.first_sequence() == 0) {
@@ -298,10 +270,7 @@ proto::EdgeLogRecord EpochStore::read_record(Position position) const {
 }
 
 void EpochStore::release_record(Position position) {
-  const LiveRecord record = live_records_.extract(position).mapped();
-  live_bytes_ -= record.charged_bytes;
-  record.log->charged_bytes -= record.charged_bytes;
-  retained_bytes_ -= record.log->is_retained ? record.charged_bytes : 0;
+  live_bytes_ -= live_records_.extract(position).mapped().charged_bytes;
 }
 
 void EpochStore::release_obsolete_epochs(SessionLog& log) {
@@ -345,7 +314,6 @@ void EpochStore::relocate_oldest_records() {
     if (logs_.size() > options_.retained_log_count && is_unused(log) && !stores_revocation(log)) {
       PROBE("edge.log_forgotten");
       release_record(position);
-      end_retention(log);
       logs_.erase(SessionLogKey(log.key));
     } else {
       PROBE("edge.record_relocated");

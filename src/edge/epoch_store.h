@@ -5,7 +5,6 @@
 #include <map>
 #include <optional>
 #include <set>
-#include <utility>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -41,9 +40,7 @@ struct SessionLog {
   Sequence committed_sequence = 0;
   bool is_fenced = false;
   bool is_discarded = false;
-  uint64_t retention_number = 0;  // See EdgeLogRecord.
-  bool is_retained = false;       // It has such a number, and is not discarded.
-  uint64_t charged_bytes = 0;
+  bool is_retained = false;  // See EdgeLogRecord.
   std::optional<proto::HistoryPosition> history_position;
   std::map<Sequence, StoredEpoch> epochs;  // By first sequence.
   // The latest record without an epoch.
@@ -75,10 +72,9 @@ class EpochStore {
   [[nodiscard]] SessionLog* find_log(SessionLogKey key);
   [[nodiscard]] SessionLog& find_or_create_log(SessionLogKey key);
 
-  // Excludes the retained logs.
-  [[nodiscard]] uint64_t get_stored_bytes() const { return live_bytes_ - retained_bytes_; }
-  // Returns whether an epoch of this size fits. Discards retained logs if that is necessary.
-  [[nodiscard]] bool ensure_capacity(uint64_t change_set_bytes);
+  [[nodiscard]] uint64_t get_stored_bytes() const { return live_bytes_; }
+  // Returns whether an epoch of this size fits.
+  [[nodiscard]] bool has_capacity(uint64_t change_set_bytes) const;
 
   // `epoch` starts right after the end of `log`.
   void append_epoch(SessionLog& log, proto::EdgeEpoch epoch);
@@ -91,14 +87,13 @@ class EpochStore {
   void lift_fence(SessionLog& log, uint64_t fence_id);
   // Fences `log` and drops its epochs.
   void discard_log(SessionLog& log);
-  // Fences `log`, and lets ensure_capacity discard it.
+  // Fences `log`, whose session has ended on servers that may be a restored copy.
   void retain_log(SessionLog& log);
   void revoke_credential(uint64_t credential_id);
   [[nodiscard]] const std::set<uint64_t>& get_revoked_ids() const { return revoked_ids_; }
   void sync_changes(Task on_synced);
 
-  // Adds the logs of the shard's sessions that are neither discarded nor retained, up to
-  // `retained_log_count`.
+  // Adds the logs of the shard's sessions, up to `retained_log_count`; see proto::EdgeLogSummary.
   void list_logs(ShardId shard_id, proto::EdgeRecoverReply& reply) const;
   // Returns a run from `after_sequence` + 1, bounded by `recover_reply_bytes`.
   [[nodiscard]] std::vector<proto::EdgeEpoch> read_epochs(const SessionLog& log,
@@ -113,8 +108,6 @@ class EpochStore {
   };
 
   void replay_record(Position position, std::string_view bytes);
-  void begin_retention(SessionLog& log);
-  void end_retention(SessionLog& log);
   void finish_replay(SessionLog& log);
   [[nodiscard]] bool stores_revocation(const SessionLog& log) const;
   void write_state(SessionLog& log);
@@ -137,10 +130,8 @@ class EpochStore {
   uint64_t last_fence_id_;
   std::map<SessionLogKey, SessionLog> logs_;
   std::map<Position, LiveRecord> live_records_;
-  std::set<std::pair<uint64_t, SessionLogKey>> retained_logs_;  // With their retention numbers.
   std::set<uint64_t> revoked_ids_;
   uint64_t live_bytes_ = 0;
-  uint64_t retained_bytes_ = 0;  // The part of `live_bytes_` in `retained_logs_`.
   Position trim_position_ = 0;
   Position end_position_ = 0;
   bool is_compacting_ = false;

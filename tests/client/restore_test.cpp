@@ -292,5 +292,24 @@ TEST_F(Restore, TheOriginalRecoversASessionThatACopyHasRecovered) {
   EXPECT_EQ(cluster_.add_client().read_file("/d/saved"), "content");
 }
 
+TEST_F(Restore, EdgesKeepALogThatANewLeaderHasRecoveredUntilItsClientReturns) {
+  TestClient& writer = add_writer(cluster_, "/d");
+  write_file(writer, "/d/committed");
+  for (int index = 0; index < 8; ++index) {
+    ASSERT_OK(writer.create_file(fmt::format("/d/{}", index), "content"));
+    ASSERT_OK(writer.save_mutations());
+  }
+  cluster_.run_for(10ms);
+  cluster_.isolate_host(writer.get_address());
+  restart_servers();
+  cluster_.run_for(200s);
+  const edge::EdgeNode& edge = cluster_.get_edge(0, 0).get_edge_node();
+  EXPECT_GT(edge.get_stored_bytes(), 2 * kKiB);
+
+  cluster_.heal_all_cuts();
+  cluster_.run_for(100s);
+  EXPECT_LT(edge.get_stored_bytes(), kKiB);
+}
+
 }  // namespace
 }  // namespace epochfs::client

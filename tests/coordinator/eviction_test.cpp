@@ -108,5 +108,22 @@ TEST_F(Eviction, EdgesKeepTheEpochsUntilTheyAreDiscarded) {
   EXPECT_TRUE(cluster_.query_session(status_.session_id)->is_evicted());
 }
 
+TEST_F(Eviction, DiscardFreesTheLogOfADeadClientThatANewLeaderHasRecovered) {
+  writer_.crash_client();
+  cluster_.run_for(30s);
+  cluster_.crash_all_servers();
+  cluster_.restart_all_servers();
+  cluster_.heal_all_cuts();
+  cluster_.run_for(200s);
+  ASSERT_EQ(cluster_.query_session(status_.session_id)->phase(), proto::SESSION_PHASE_ENDED);
+  EXPECT_GT(get_edge_bytes(), kContentBytes);
+
+  proto::Message request = make_request();
+  request.mutable_eviction_request()->set_discard(true);
+  EXPECT_TRUE(call_coordinator(request).has_session_state());
+  cluster_.run_for(70s);
+  EXPECT_LT(get_edge_bytes(), kKiB);
+}
+
 }  // namespace
 }  // namespace epochfs::server

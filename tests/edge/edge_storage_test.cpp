@@ -55,29 +55,26 @@ TEST(EdgeStorage, EndedSessionsAreForgottenBeyondTheRetainedCountButFencesOfReco
   EXPECT_TRUE(fenced_writer->wait_for_reply().edge_progress().is_fenced());
 }
 
-TEST(EdgeStorage, RetainedLogsSurviveRestartsAndYieldTheirSpaceInTheOrderOfTheirDiscards) {
+TEST(EdgeStorage, RetainedLogSurvivesRestartsAndAFullEdgeUntilItsFinalDiscard) {
   EdgeHarness harness;
-  for (const SessionId session_id : {kSessionId + 2, kSessionId + 1}) {
-    const auto writer = harness.attach_writer(session_id);
-    writer->send_epochs(1, 10);
-    writer->wait_for_reply();
-  }
-  harness.options.capacity_bytes = harness.edge->get_stored_bytes() + 100;
-  for (const SessionId session_id : {kSessionId + 2, kSessionId + 1, kSessionId + 2}) {
-    const auto server = harness.connect_peer(proto::ROLE_SERVER, 2, session_id);
-    server->send_discard(kWriterCredentialId, /*is_final=*/false);
+  const auto dead_writer = harness.attach_writer(kSessionId + 1);
+  dead_writer->send_epochs(1, 10);
+  dead_writer->wait_for_reply();
+  harness.options.capacity_bytes = harness.edge->get_stored_bytes() + kKiB;
+  const auto discard_and_append = [&](bool is_final) {
+    const auto server = harness.connect_peer(proto::ROLE_SERVER, 2, kSessionId + 1);
+    server->send_discard(kWriterCredentialId, is_final);
     harness.world.run_for(std::chrono::seconds(1));
     harness.restart_edge();
-  }
-  EXPECT_EQ(harness.edge->get_stored_bytes(), 0);
-  EXPECT_EQ(harness.recover_log(kSessionId + 2).last_index, 10);
-
-  const auto writer = harness.attach_writer();
-  writer->send_epochs(1, 2);
-  EXPECT_EQ(writer->wait_for_reply().edge_progress().durable_sequence(), get_last_sequence(2));
-  harness.restart_edge();
-  EXPECT_EQ(harness.recover_log(kSessionId + 2).last_index, 0);
+    const auto writer = harness.attach_writer();
+    writer->send_epochs(1, 9);
+    return writer->wait_for_reply().edge_progress().durable_sequence();
+  };
+  EXPECT_EQ(discard_and_append(/*is_final=*/false), 0);
   EXPECT_EQ(harness.recover_log(kSessionId + 1).last_index, 10);
+
+  EXPECT_EQ(discard_and_append(/*is_final=*/true), get_last_sequence(9));
+  EXPECT_EQ(harness.recover_log(kSessionId + 1).last_index, 0);
 }
 
 // A client that pipelines appends, and sends all uncommitted epochs again after reconnecting.

@@ -34,6 +34,10 @@ void CoordinatedSession::handle_message(proto::Message message, const Requester&
     });
     return;
   }
+  if (message.has_renew_session() || message.has_close_session()) {
+    has_client_request_ = true;
+    session_.record.set_is_discard_final(cleanup_ != nullptr);
+  }
   if (message.has_close_session()) {
     close_session(message.close_session());
   } else if (active_ != nullptr) {
@@ -132,6 +136,7 @@ void CoordinatedSession::end_session_keeping_logs() {
 
 void CoordinatedSession::release_edge_logs() {
   session_.record.set_keeps_edge_logs(false);
+  session_.record.set_is_discard_final(true);
   session_.store_record();
   free_session_if_unused();
 }
@@ -191,6 +196,7 @@ void CoordinatedSession::change_phase(proto::SessionPhase phase) {
   if (phase == proto::SESSION_PHASE_RECOVERING) {
     state.set_expiry_sequence(state.committed_sequence());
   } else {
+    session_.record.set_is_discard_final(has_client_request_);
     update_unapplied_parts();
   }
   session_.store_record();

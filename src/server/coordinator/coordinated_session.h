@@ -23,6 +23,7 @@ class CoordinatedSession {
 
   // Call it at once if an earlier leader opened the session.
   void extend_first_timeout() {
+    has_client_request_ = false;
     if (active_ != nullptr) {
       active_->extend_first_timeout();
     }
@@ -55,6 +56,7 @@ class CoordinatedSession {
   Outbox outbox_;
   RecallTracker recalls_;
   Timer eviction_timer_{session_.leader.get_runtime()};
+  bool has_client_request_ = true;  // In this term.
   // Exactly one of these exists.
   std::unique_ptr<ActiveSession> active_;
   std::unique_ptr<EdgeRecovery> recovery_;

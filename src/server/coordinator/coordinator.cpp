@@ -1,5 +1,7 @@
 #include "server/coordinator/coordinator.h"
 
+#include <spdlog/spdlog.h>
+
 #include <optional>
 #include <utility>
 
@@ -181,7 +183,11 @@ Result<void> Coordinator::dispatch_message(proto::Message message,
   }
   const auto session = sessions_.find(*session_id);
   if (session == sessions_.end()) {
-    return send_outcome(*session_id, credential, requester);
+    RETURN_IF_ERROR(send_outcome(*session_id, credential, requester));
+    if (message.has_renew_session()) {
+      finalize_discard(*session_id);
+    }
+    return {};
   }
   RETURN_IF_ERROR(check_owner(
       *session_id, session->second.get_record().credential().credential_id(), credential));
@@ -249,6 +255,11 @@ Result<void> Coordinator::handle_eviction_request(const proto::EvictionRequest& 
   }
   const auto element = sessions_.find(request.session_id());
   if (element == sessions_.end()) {
+    if (const auto state =
+            request.discard() ? finalize_discard(request.session_id()) : std::nullopt) {
+      send_reply_after_commit(context_, requester, make_state_reply(*state));
+      return {};
+    }
     return make_error(std::errc::no_such_file_or_directory,
                       "session_id={} is unknown, or has ended and keeps no epochs",
                       request.session_id());
@@ -316,6 +327,16 @@ void Coordinator::replace_session_with_outcome(SessionId session_id) {
   *outcome.mutable_state() = record.state();
   outcome.set_credential_id(record.credential().credential_id());
   outcome.set_end_time_ns(context_.get_runtime().get_wall_time_ns());
+  outcome.set_is_discard_final(record.is_discard_final());
+  if (const proto::SessionState& state = record.state();
+      !record.is_discard_final() && state.has_expiry_sequence() &&
+      state.committed_sequence() > state.expiry_sequence()) {
+    spdlog::warn(
+        "the edges keep the recovered epochs of session_id={0}, in case these servers are a copy "
+        "of "
+        "a backup. If they are not, `epochfs admin discard --session {0}` frees that space",
+        session_id);
+  }
   storage::RecordStore& records = context_.get_records();
   records.put_record(encode_record_key(RecordPrefix::kOutcome, {session_id}),
                      serialize_message(outcome));
@@ -323,6 +344,17 @@ void Coordinator::replace_session_with_outcome(SessionId session_id) {
   edge_discarder_.discard_logs(record);
   sessions_.erase(session_id);
   erase_old_outcomes();
+}
+
+std::optional<proto::SessionState> Coordinator::finalize_discard(SessionId session_id) {
+  const std::string key = encode_record_key(RecordPrefix::kOutcome, {session_id});
+  auto outcome = load_message_record<proto::OutcomeRecord>(context_.get_records(), key);
+  if (!outcome || outcome->is_discard_final()) {
+    return std::nullopt;
+  }
+  outcome->set_is_discard_final(true);
+  context_.get_records().put_record(key, serialize_message(*outcome));
+  return outcome->state();
 }
 
 void Coordinator::erase_old_outcomes() {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "proto/coordinator_records.pb.h"
@@ -53,6 +54,9 @@ class Coordinator {
   void expire_revoked_sessions();
   CoordinatedSession& add_session(proto::SessionRecord record);
   void replace_session_with_outcome(SessionId session_id);
+  // Lets the next listing of each edge discard the session's log. Returns nothing unless the
+  // session has an outcome whose discard was not final.
+  std::optional<proto::SessionState> finalize_discard(SessionId session_id);
   void erase_old_outcomes();
 
   LeaderContext& context_;

@@ -98,8 +98,7 @@ void EdgeDiscarder::send_discards(const std::string& address,
       continue;
     }
     if (!log.has_history_position() || contains_history_position(records, log.history_position())) {
-      store_discard(address, log.session_id(), log.credential_id(),
-                    /*is_final=*/log.history_position().term() == context_.get_term());
+      store_discard(address, log.session_id(), log.credential_id(), outcome->is_discard_final());
     } else if (const std::string key = make_discard_key(address, log.session_id());
                load_message_record<proto::EdgeDiscardRequest>(records, key)) {
       spdlog::warn(
