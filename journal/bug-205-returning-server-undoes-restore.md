@@ -21,6 +21,9 @@ Two maps have diverged if the newer one has another id at the version of the old
 ignore each other's maps and Raft messages, and log the cause. The excluded server keeps its data. A
 mount that got its first map from it takes that of the root shard.
 
+Each replica's directory has a copy of the map. A server starts with the newest of its maps, and refuses to start if two
+have diverged. The map keeps 128 ids, and all that a member may still need. A disk whose id was dropped counts as diverged.
+
 ## Rejected options
 
 Random terms: a generation leaves only 24 bits for the term, and a foreign log with a higher term
@@ -29,15 +32,16 @@ would win elections.
 ## Tests
 
 `tests/reproducers/operator/returning_server_undoes_restore.py` passes.
-`MapHistory.DivergesOnlyAfterARestoreOrInAnotherFileSystem` covers the comparison.
+`MapHistory.DivergesOnlyAfterARestoreOrInAnotherFileSystem` covers the comparison, and
+`MapHistory.ServerRejoinsAfterMoreElectionsThanTheMapNormallyRecords` a member that was down.
+`test_server_refuses_a_replica_of_an_abandoned_history` failed without the copies, and passes.
 
 ## Cost
 
-Each election of shard 0 creates a map version. The map grows to 128 ids, about 2 KiB.
+Each election of shard 0 creates a map version, and a file write for each replica. The map grows to about 2 KiB, and by
+16 bytes per election while a member is down. A copy of one disk from over 126 elections ago must be emptied.
 
-## Limit
+## What remains
 
-The evidence is the server's `cluster-map` file, so a single copied `shard-N` directory is not
-detected. Neither is a disk on which no leader of shard 0 of this release has been recorded since
-the backup, or one from over 126 elections ago. The first id is kept, so another file system always
-is.
+A history that only releases before 0.3.0 have continued since the backup has no id, so it cannot be told from an old
+disk.

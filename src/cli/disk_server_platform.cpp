@@ -64,7 +64,11 @@ void DiskServerPlatform::run_on_shard(ShardId shard_id,
 }
 
 Result<void> DiskServerPlatform::store_map(const proto::ClusterMap& map) {
-  return config::store_cluster_map(options_.data_directory, map);
+  RETURN_IF_ERROR(config::store_cluster_map(options_.data_directory, map));
+  for (const auto& [shard_id, directory] : storages_) {
+    RETURN_IF_ERROR(config::store_replica_map(get_storage_path(shard_id), map));
+  }
+  return {};
 }
 
 bool DiskServerPlatform::has_storage(ShardId shard_id) const {
@@ -94,6 +98,7 @@ Result<server::ServerPlatform::Storage> DiskServerPlatform::open_storage(
       .on_damage = restart_process};
   ASSIGN_OR_RETURN(std::unique_ptr<storage::StorageDirectory> directory,
                    storage::open_storage_directory(get_runtime(options.shard_id), storage_options));
+  RETURN_IF_ERROR(config::store_replica_map(storage_options.path, options.cluster_map));
   const Storage storage{directory->get_log(), directory->get_store()};
   collector_ = {};
   storages_[options.shard_id] = std::move(directory);
@@ -125,7 +130,7 @@ net::ThreadedRuntime& DiskServerPlatform::get_runtime(ShardId shard_id) {
 }
 
 std::filesystem::path DiskServerPlatform::get_storage_path(ShardId shard_id) const {
-  return options_.data_directory / fmt::format("shard-{}", shard_id);
+  return config::get_replica_path(options_.data_directory, shard_id);
 }
 
 void DiskServerPlatform::start_collector() {

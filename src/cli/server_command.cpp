@@ -94,7 +94,7 @@ Result<void> run_server(const ServerOptions& options) {
       start_daemon(options.daemon, is_bootstrap_server ? map.server_addresses(server_id) : "",
                    proto::ROLE_SERVER, make_identity(config, server_id)));
   ASSIGN_OR_RETURN(const std::optional<proto::ClusterMap> stored_map,
-                   config::load_stored_cluster_map(options.daemon.data_directory));
+                   config::load_newest_cluster_map(options.daemon.data_directory));
 
   const size_t replica_count = get_mean_replica_count(map);
   const uint64_t capacity_bytes =

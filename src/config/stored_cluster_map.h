@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/result.h"
+#include "model/identifiers.h"
 #include "proto/cluster.pb.h"
 
 // The newest cluster map that a server has seen, in a file of its data directory.
@@ -14,6 +15,17 @@ namespace epochfs::config {
 // Returns std::nullopt if the file is absent or damaged, because the other servers supply the map
 // again. Fails on an unknown format version.
 [[nodiscard]] Result<std::optional<proto::ClusterMap>> load_stored_cluster_map(
+    const std::filesystem::path& data_directory);
+
+// Each replica's directory has a copy of the file, so that it reveals its history if it is moved or
+// restored alone.
+[[nodiscard]] std::filesystem::path get_replica_path(const std::filesystem::path& data_directory,
+                                                     ShardId shard_id);
+// Does nothing if the copy has the origin of `map`.
+[[nodiscard]] Result<void> store_replica_map(const std::filesystem::path& replica_directory,
+                                             const proto::ClusterMap& map);
+// Returns the newest map of a server and its replicas. Fails if two of them have diverged.
+[[nodiscard]] Result<std::optional<proto::ClusterMap>> load_newest_cluster_map(
     const std::filesystem::path& data_directory);
 
 }  // namespace epochfs::config

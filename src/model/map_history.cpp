@@ -1,11 +1,19 @@
 #include "model/map_history.h"
 
 #include <algorithm>
+#include <optional>
 
 namespace epochfs {
 namespace {
 
 constexpr int kMaxOriginCount = 128;
+
+// Returns 0 if the origin of `version` was dropped, and nothing if it precedes the first.
+std::optional<uint64_t> find_origin_id(const proto::ClusterMap& map, uint64_t version) {
+  const auto next =
+      std::ranges::upper_bound(map.origins(), version, {}, &proto::MapOrigin::first_version);
+  return next == map.origins().begin() ? std::nullopt : std::optional(std::prev(next)->origin_id());
+}
 
 }  // namespace
 
@@ -14,10 +22,15 @@ void add_map_origin(proto::ClusterMap& map, uint64_t random_number) {
   proto::MapOrigin& origin = *map.add_origins();
   origin.set_first_version(map.version());
   origin.set_origin_id(random_number | 1U);
-  if (map.origins_size() > kMaxOriginCount) {
+}
+
+bool drop_old_origins(proto::ClusterMap& map, uint64_t min_version) {
+  const int origin_count = map.origins_size();
+  while (map.origins_size() > kMaxOriginCount && map.origins(3).first_version() <= min_version) {
     map.mutable_origins(1)->clear_origin_id();
     map.mutable_origins()->DeleteSubrange(2, 1);
   }
+  return map.origins_size() != origin_count;
 }
 
 uint64_t get_origin_id(const proto::ClusterMap& map) {
@@ -25,21 +38,16 @@ uint64_t get_origin_id(const proto::ClusterMap& map) {
 }
 
 bool may_follow_from(const proto::ClusterMap& map, uint64_t version, uint64_t origin_id) {
-  const auto next =
-      std::ranges::upper_bound(map.origins(), version, {}, &proto::MapOrigin::first_version);
-  if (origin_id == 0 || next == map.origins().begin()) {
-    return origin_id == 0;
-  }
-  const uint64_t expected_id = std::prev(next)->origin_id();
-  return expected_id == 0 || expected_id == origin_id;
+  const std::optional<uint64_t> expected_id = find_origin_id(map, version);
+  return origin_id == 0 || expected_id == 0U || expected_id == origin_id;
 }
 
 bool have_diverged(const proto::ClusterMap& map, const proto::ClusterMap& other) {
   const proto::ClusterMap& older = map.version() < other.version() ? map : other;
   const proto::ClusterMap& newer = map.version() < other.version() ? other : map;
   return !older.origins().empty() &&
-         !(may_follow_from(newer, older.version(), get_origin_id(older)) &&
-           may_follow_from(newer, older.origins(0).first_version(), older.origins(0).origin_id()));
+         (find_origin_id(newer, older.version()) != get_origin_id(older) ||
+          find_origin_id(newer, older.origins(0).first_version()) != older.origins(0).origin_id());
 }
 
 uint64_t find_diverged_version(const proto::ClusterMap& map, const proto::ClusterMap& other) {

@@ -9,8 +9,11 @@
 
 namespace epochfs {
 
-// Gives `map` its next version. It keeps the first origin and the latest ones.
+// Gives `map` its next version.
 void add_map_origin(proto::ClusterMap& map, uint64_t random_number);
+// Bounds the size of `map`, and returns whether that has changed it. Keeps the first origin, the
+// latest ones, and those of the versions from `min_version` on.
+bool drop_old_origins(proto::ClusterMap& map, uint64_t min_version);
 
 // Returns 0 for a map without an origin.
 [[nodiscard]] uint64_t get_origin_id(const proto::ClusterMap& map);
@@ -19,7 +22,7 @@ void add_map_origin(proto::ClusterMap& map, uint64_t random_number);
 [[nodiscard]] bool may_follow_from(const proto::ClusterMap& map, uint64_t version,
                                    uint64_t origin_id);
 
-// Whether neither map can follow from the other.
+// Whether neither map is known to follow from the other. One without an origin precedes all.
 [[nodiscard]] bool have_diverged(const proto::ClusterMap& map, const proto::ClusterMap& other);
 // Returns the first version in which such maps differ, or 0 if they have not diverged.
 [[nodiscard]] uint64_t find_diverged_version(const proto::ClusterMap& map,

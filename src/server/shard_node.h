@@ -23,8 +23,9 @@ namespace epochfs::server {
 struct ShardNodeOptions {
   proto::ClusterMap cluster_map;  // The server's. It is committed.
   proto::ClusterMap file_map;     // Of the cluster file.
-  // Receives each valid, committed map that the node sees and that is newer than `cluster_map`.
-  std::function<void(const proto::ClusterMap&)> on_newer_map;
+  // Receives each valid, committed map that the node sees and that is newer than `cluster_map`,
+  // with its sender if that is a Raft peer and not a leader.
+  std::function<void(const proto::ClusterMap&, std::optional<ServerId>)> on_newer_map;
   // Shared by the server's nodes. Not 0 if the latest probe came from a leader whose history
   // differs from this map version on. Either history may be the abandoned one, so the server does
   // not pass its own on to a peer that could still join both.

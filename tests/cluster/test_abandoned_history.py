@@ -4,7 +4,7 @@ import json
 import shutil
 import signal
 
-from harness import wait_until
+from harness import run_epochfs, wait_until
 
 
 def get_membership(cluster, *options):
@@ -42,3 +42,32 @@ def test_shards_refuse_the_leaders_of_an_abandoned_history(start_cluster, tmp_pa
         assert (mount / str(index)).read_text() == "before"
         (mount / str(index)).write_text("after")
     cluster.check_file_system(0)
+
+
+def restore_backup(cluster, tmp_path):
+    """Leaves the cluster stopped. Returns the data directories of the abandoned history."""
+    data = cluster.directory / "data"
+    cluster.down()
+    shutil.copytree(data, tmp_path / "backup", ignore=shutil.ignore_patterns("mount-*"))
+    cluster.up()
+    (cluster.mounts[0] / "file").write_text("abandoned")
+    cluster.down()
+    shutil.move(data, tmp_path / "abandoned")
+    shutil.move(tmp_path / "backup", data)
+    cluster.up()
+    (cluster.mounts[0] / "file").write_text("restored")
+    cluster.down()
+    return tmp_path / "abandoned"
+
+
+def test_server_refuses_a_replica_of_an_abandoned_history(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1, shards=1, replicas=1, edges=0, mounts=1, rtt="2ms")
+    abandoned = restore_backup(cluster, tmp_path)
+    replica = cluster.directory / "data/server-0/shard-0"
+    shutil.rmtree(replica)
+    shutil.move(abandoned / "server-0/shard-0", replica)
+
+    assert run_epochfs("cluster", "up", cluster.directory, check=False).returncode == 1
+
+    log = (cluster.directory / "log/server-0.log").read_text()
+    assert 'shard-0" does not share the history' in log

@@ -297,6 +297,63 @@ TEST(HomeShard, NewSessionsAvoidShardOnFullServer) {
   }
 }
 
+TEST(MapHistory, EmptyServerDoesNotAdoptTheHistoryOfAMinority) {
+  SimulatedCluster cluster({.server_count = 5, .shard_count = 1, .edge_count = 0});
+  wait_for_settled_map(cluster);
+  cluster.crash_all_servers();
+  std::map<ServerId, SimulatedHost::Disk> backup;
+  for (const ServerId server_id : {0, 1, 2, 3, 4}) {
+    backup[server_id] = cluster.get_server(server_id).back_up_disk();
+  }
+  const auto run_from_backup = [&] {
+    for (const auto& [server_id, disk] : backup) {
+      cluster.get_server(server_id).replace_disk(disk);
+    }
+    cluster.restart_all_servers();
+    cluster.run_for(20s);
+    cluster.crash_all_servers();
+    return cluster.get_server(0).back_up_disk();
+  };
+  const SimulatedHost::Disk abandoned_disk = run_from_backup();
+  const SimulatedHost::Disk restored_disk = run_from_backup();
+
+  cluster.get_server(0).replace_disk(abandoned_disk);
+  cluster.get_server(4).replace_disk({});
+  cluster.get_server(0).restart_host();
+  cluster.get_server(4).restart_host();
+  cluster.run_for(20s);
+  cluster.restart_all_servers();
+  cluster.run_for(20s);
+  EXPECT_EQ(get_origin_id(cluster.get_server(4).back_up_disk().cluster_map.value()),
+            get_origin_id(restored_disk.cluster_map.value()));
+}
+
+TEST(MapHistory, ServerRejoinsAfterMoreElectionsThanTheMapNormallyRecords) {
+  SimulatedCluster cluster(
+      {.server_count = 5, .shard_count = 1, .edge_count = 0, .rebuild_delay = 10s});
+  wait_for_settled_map(cluster);
+  const auto restart_leader = [&] {
+    SimulatedHost& leader = cluster.wait_for_leader(kRootShardId);
+    leader.crash_host();
+    leader.restart_host();
+    cluster.run_for(5s);
+  };
+  restart_leader();
+  restart_leader();
+  cluster.get_server(4).crash_host();
+  cluster.run_for(20s);
+  for (int count = 0; count < 130; ++count) {
+    restart_leader();
+  }
+  EXPECT_GT(cluster.change_membership({})->cluster_map().origins_size(), 128);
+
+  cluster.get_server(4).restart_host();
+  cluster.run_for(20s);
+  const proto::MembershipStatus status = cluster.change_membership({}).value();
+  EXPECT_TRUE(status.servers(4).is_reachable());
+  EXPECT_EQ(status.cluster_map().origins_size(), 128);
+}
+
 TEST(MapHistory, DivergesOnlyAfterARestoreOrInAnotherFileSystem) {
   proto::ClusterMap backup;
   proto::ClusterMap other;
@@ -311,10 +368,18 @@ TEST(MapHistory, DivergesOnlyAfterARestoreOrInAnotherFileSystem) {
     map.set_version(map.version() + (term % 3));
     EXPECT_TRUE(std::ranges::none_of(maps, std::bind_front(have_diverged, map)));
     EXPECT_TRUE(have_diverged(other, map));
-    EXPECT_TRUE(term > 120 || have_diverged(map, abandoned));
+    EXPECT_TRUE(have_diverged(map, abandoned));
+    EXPECT_FALSE(drop_old_origins(map, backup.version()));
     maps.push_back(map);
   }
-  EXPECT_EQ(maps.back().origins_size(), 128);
+  proto::ClusterMap map = maps.back();
+  for (const proto::ClusterMap& oldest_member : maps) {
+    drop_old_origins(map, oldest_member.version());
+    EXPECT_FALSE(have_diverged(map, oldest_member));
+    EXPECT_TRUE(have_diverged(other, map));
+    EXPECT_TRUE(have_diverged(map, abandoned));
+  }
+  EXPECT_EQ(map.origins_size(), 128);
 }
 
 }  // namespace

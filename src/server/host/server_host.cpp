@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
@@ -18,8 +19,8 @@ constexpr Duration kRetryDelay = std::chrono::seconds(5);
 ServerHost::ServerHost(ServerPlatform& platform, ShardNodeOptions options)
     : platform_(platform), options_(std::move(options)) {
   options_.cluster_map = apply_cluster_file(std::move(options_.cluster_map), options_.file_map);
-  options_.on_newer_map = [this](const proto::ClusterMap& map) {
-    platform_.post_task([this, map] { adopt_map(map); }, Duration::zero());
+  options_.on_newer_map = [this](const proto::ClusterMap& map, std::optional<ServerId> peer_id) {
+    platform_.post_task([this, map, peer_id] { adopt_map(map, peer_id); }, Duration::zero());
   };
 }
 
@@ -39,9 +40,14 @@ void ServerHost::visit_replicas(absl::FunctionRef<void(ShardId, ShardNode&)> vis
 
 // A restart must find the addresses of every replica's peers, so the map is stored before its use.
 // The sender repeats a map that could not be stored.
-void ServerHost::adopt_map(proto::ClusterMap map) {
+void ServerHost::adopt_map(proto::ClusterMap map, std::optional<ServerId> peer_id) {
   const std::scoped_lock lock(mutex_);
   if (map.version() <= options_.cluster_map.version() || have_diverged(map, options_.cluster_map)) {
+    return;
+  }
+  // An empty server can join any history, and a single peer may have an abandoned one.
+  if (options_.cluster_map.version() == 0 && !map.origins().empty() && peer_id &&
+      !confirm_history(map, *peer_id)) {
     return;
   }
   map = apply_cluster_file(std::move(map), options_.file_map);
@@ -53,7 +59,20 @@ void ServerHost::adopt_map(proto::ClusterMap map) {
     spdlog::info("server_id={} is removed from the cluster and can be stopped", options_.server_id);
   }
   options_.cluster_map = std::move(map);
+  offered_maps_.clear();
   update_nodes_until_success();
+}
+
+bool ServerHost::confirm_history(const proto::ClusterMap& map, ServerId peer_id) {
+  offered_maps_[peer_id] = map;
+  const proto::ShardPlacement& placement = get_placement(map, kRootShardId);
+  const auto has_history = [&](ServerId server_id) {
+    const auto offer = offered_maps_.find(server_id);
+    return server_id == options_.server_id ||
+           (offer != offered_maps_.end() && !have_diverged(map, offer->second));
+  };
+  return std::ranges::count_if(list_host_ids(placement), has_history) >
+         placement.server_ids_size() / 2;
 }
 
 void ServerHost::update_nodes_until_success() {

@@ -58,7 +58,10 @@ class ServerHost {
     std::unique_ptr<VacantNode> vacant;
   };
 
-  void adopt_map(proto::ClusterMap map);
+  void adopt_map(proto::ClusterMap map, std::optional<ServerId> peer_id);
+  // Records the offer. Returns whether a majority of the root shard's servers would then have the
+  // history of `map`.
+  bool confirm_history(const proto::ClusterMap& map, ServerId peer_id);
   void update_nodes_until_success();
   // Continues after an error, and returns the first.
   Result<void> update_nodes();
@@ -69,6 +72,7 @@ class ServerHost {
   std::mutex mutex_;
   ShardNodeOptions options_;
   std::map<ShardId, Slot> slots_;
+  std::map<ServerId, proto::ClusterMap> offered_maps_;  // Only until the server has a map.
   bool is_retry_scheduled_ = false;
 };
 

@@ -14,14 +14,15 @@ const char* find_map_conflict(const ShardNodeOptions& options, const proto::Clus
     return "the cluster files differ in the number of servers, shard_count or replica_count";
   }
   return have_diverged(map, options.cluster_map)
-             ? "one data directory is from another file system, or from before a restore that "
-               "undid its changes"
+             ? "one data directory is from another file system, from before a restore that "
+               "undid its changes, or a copy that is too old to be verified"
              : nullptr;
 }
 
-void offer_cluster_map(const ShardNodeOptions& options, const proto::ClusterMap& map) {
+void offer_cluster_map(const ShardNodeOptions& options, const proto::ClusterMap& map,
+                       std::optional<ServerId> peer_id) {
   if (map.version() > options.cluster_map.version() && find_map_conflict(options, map) == nullptr) {
-    options.on_newer_map(map);
+    options.on_newer_map(map, peer_id);
   }
 }
 
@@ -65,7 +66,8 @@ bool exchange_cluster_map(const ShardNodeOptions& options, const proto::Message&
   } else {
     if (is_from_server && message.has_replica_hello()) {
       if (options.cluster_map.version() >= message.replica_hello().disputed_map_version()) {
-        offer_cluster_map(options, message.replica_hello().cluster_map());
+        offer_cluster_map(options, message.replica_hello().cluster_map(),
+                          message.replica_hello().server_id());
       }
       send_newer_map(options, message.replica_hello().cluster_map().version(), requester);
     }

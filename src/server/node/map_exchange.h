@@ -12,7 +12,8 @@ namespace epochfs::server {
                                             const proto::ClusterMap& map);
 
 // Passes `map` to the server if it is newer than the node's and has no conflict.
-void offer_cluster_map(const ShardNodeOptions& options, const proto::ClusterMap& map);
+void offer_cluster_map(const ShardNodeOptions& options, const proto::ClusterMap& map,
+                       std::optional<ServerId> peer_id = std::nullopt);
 // Sends the node's map as a notification if it is newer than `known_version`.
 void send_newer_map(const ShardNodeOptions& options, uint64_t known_version,
                     const Requester& requester);

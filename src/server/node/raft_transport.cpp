@@ -78,8 +78,8 @@ Connection& RaftTransport::get_connection(ConnectionKey key) {
          .is_bulk = is_bulk});
     connection->set_handlers(
         {.on_message =
-             [this](const proto::Message& message) {
-               offer_cluster_map(options_, message.cluster_map());
+             [this, key](const proto::Message& message) {
+               offer_cluster_map(options_, message.cluster_map(), key.first);
              },
          .on_closed = [this, key](const Error&) { connections_[key].reset(); }});
     send_hello(*connection);

@@ -176,6 +176,10 @@ void PlacementController::run_round(Duration interval) {
   const bool is_busy = map || has_running_steps(map_);
   if (map) {
     dependencies_.set_map(*std::move(map));
+  } else if (proto::ClusterMap trimmed = map_;
+             drop_old_origins(trimmed, servers_.get_min_map_version())) {
+    trimmed.set_version(trimmed.version() + 1);
+    dependencies_.set_map(std::move(trimmed));
   } else {
     reclaim_space_for_moves(status);
   }

@@ -55,6 +55,17 @@ proto::ServerStatus ServerMonitor::get_status(ServerId server_id) const {
   return status;
 }
 
+uint64_t ServerMonitor::get_min_map_version() const {
+  uint64_t version =
+      std::cmp_less(servers_.size(), map_.server_addresses_size()) ? 0 : map_.version();
+  for (ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
+    if (!contains_server(map_.removed_server_ids(), server_id)) {
+      version = std::min(version, servers_[server_id].report.map_version());
+    }
+  }
+  return version;
+}
+
 void ServerMonitor::connect_to_server(ServerId server_id) {
   MonitoredServer& server = servers_[server_id];
   server.connection = runtime_.connect(

@@ -23,6 +23,8 @@ class ServerMonitor {
   void send_probes(Duration interval);
   // A server that has not answered yet is neither reachable nor lost.
   [[nodiscard]] proto::ServerStatus get_status(ServerId server_id) const;
+  // The lowest that a server has reported, without removed ones. 0 until all have answered.
+  [[nodiscard]] uint64_t get_min_map_version() const;
 
  private:
   struct MonitoredServer {
