@@ -26,7 +26,10 @@ For a restore onto new machines, every `credential revoke` repeats all revocatio
 ## What remains
 
 A restore that loses every such file needs the documented `credential revoke`. Without `--config`,
-`credential list` shows only what the authority has recorded.
+`credential list` shows only what the authority has recorded. The servers then have exactly the state of the backup,
+so no server-side fix exists. Refusing to start without the file would break every restore onto new machines. Adopting
+the lists of mounts would let a revoked server that one mount has trusted revoke all members. A case of
+`test_revocation_survives_a_restore` is an expected failure.
 
 ## Tests
 

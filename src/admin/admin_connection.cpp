@@ -6,6 +6,7 @@
 
 #include "client/link/reply_error.h"
 #include "model/cluster_map.h"
+#include "net/revocation_survey.h"
 #include "runtime/revocation_set.h"
 
 namespace epochfs::admin {
@@ -19,17 +20,17 @@ constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
 
 Result<std::unique_ptr<AdminConnection>> AdminConnection::create(
     proto::ClusterMap file_map, const std::filesystem::path& credential_path) {
+  const std::vector<std::string> addresses(file_map.server_addresses().begin(),
+                                           file_map.server_addresses().end());
   ASSIGN_OR_RETURN(std::unique_ptr<net::NetworkNode> network,
-                   net::NetworkNode::create({.credential_path = credential_path}));
+                   net::create_client_node({.credential_path = credential_path}, addresses));
   std::unique_ptr<AdminConnection> connection(
       new AdminConnection(std::move(file_map), std::move(network)));
-  const auto& addresses = connection->cluster_map_.server_addresses();
   proto::Message request;
   request.mutable_cluster_map_request();
   ASSIGN_OR_RETURN(
       const proto::Message reply,
-      connection->send_request(client::make_bootstrap_options({addresses.begin(), addresses.end()}),
-                               request, kTimeout));
+      connection->send_request(client::make_bootstrap_options(addresses), request, kTimeout));
   if (!is_valid_cluster_map(reply.cluster_map())) {
     return make_error(std::errc::protocol_error, "the server sent an invalid cluster map");
   }

@@ -25,6 +25,7 @@
 #include "mount/mount_metrics.h"
 #include "mount/state_directory.h"
 #include "mount/watchdog.h"
+#include "net/revocation_survey.h"
 #include "system/loop_device.h"
 #include "system/mount_point.h"
 
@@ -184,7 +185,8 @@ Result<void> MountDaemon::start_client() {
   net::NetworkNodeOptions network_options = options_.network;
   network_options.bulk_thread_count = budget_.bulk_thread_count;
   network_options.revocation_path = state_.get_path() / "revocations";
-  ASSIGN_OR_RETURN(network_, net::NetworkNode::create(network_options));
+  ASSIGN_OR_RETURN(network_,
+                   net::create_client_node(network_options, client_options.server_addresses));
   runtime_ = &network_->create_runtime(0);
   ASSIGN_OR_RETURN(fuse::FuseChannelOptions channel_options, make_channel_options());
   const bool may_poll = channel_options.busy_poll_duration > Duration::zero();

@@ -49,6 +49,8 @@ class AsioNetworkNode final : public NetworkNode {
     return resources_.revocations.use_file(path);
   }
 
+  void ignore_new_revocations() { resources_.revocations.ignore_new_revocations(); }
+
   Result<void> bind_listener(const std::string& address) {
     listener_ = std::make_unique<TcpListener>(
         resources_.bulk_threads, std::bind_front(&AsioNetworkNode::authenticate_stream, this));
@@ -150,6 +152,9 @@ Result<std::unique_ptr<NetworkNode>> NetworkNode::create(const NetworkNodeOption
       std::make_unique<AsioNetworkNode>(std::move(tls_context), choose_bulk_thread_count(options));
   if (!options.revocation_path.empty()) {
     RETURN_IF_ERROR(node->use_revocation_file(options.revocation_path));
+  }
+  if (!options.adopts_revocations) {
+    node->ignore_new_revocations();
   }
   if (!options.link_conditions_path.empty()) {
     RETURN_IF_ERROR(node->enable_link_emulation(options.link_conditions_path, options.node_name));

@@ -20,6 +20,7 @@ struct NetworkNodeOptions {
   // Threads for bulk connections and handshakes. 0 derives the number from the core count.
   uint32_t bulk_thread_count = 0;
   std::filesystem::path revocation_path;  // Optional. See RevocationRegistry::use_file.
+  bool adopts_revocations = true;         // Of the lists that servers send.
 
   // If set, outgoing connections are shaped as this LinkConditions file says.
   std::filesystem::path link_conditions_path;

@@ -45,6 +45,9 @@ Result<void> RevocationRegistry::use_file(const std::filesystem::path& path) {
 }
 
 bool RevocationRegistry::add_revocations(const proto::CredentialRevocations& revocations) {
+  if (ignores_new_revocations_) {
+    return false;
+  }
   const std::scoped_lock lock(mutex_);
   const size_t previous_count = credential_ids_.size();
   credential_ids_.insert(revocations.credential_ids().begin(), revocations.credential_ids().end());

@@ -17,6 +17,8 @@ class RevocationRegistry {
   // Loads `path` if it exists, and makes it the target of store_revocations.
   [[nodiscard]] Result<void> use_file(const std::filesystem::path& path);
 
+  // Call it before the node has connections.
+  void ignore_new_revocations() { ignores_new_revocations_ = true; }
   // Returns whether the file lacks an id that is new.
   bool add_revocations(const proto::CredentialRevocations& revocations);
   [[nodiscard]] proto::CredentialRevocations list_revocations() const;
@@ -33,6 +35,7 @@ class RevocationRegistry {
   std::filesystem::path path_;  // Constant once the node has connections.
   std::mutex file_mutex_;       // Precedes `mutex_`, and guards `stored_count_`.
   int stored_count_ = 0;
+  bool ignores_new_revocations_ = false;
 };
 
 }  // namespace epochfs::net

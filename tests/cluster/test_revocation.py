@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 
 import pytest
 from harness import list_mount_points, run_epochfs, wait_until
@@ -36,8 +37,26 @@ def test_credential_of_a_removed_server_can_be_revoked(start_cluster):
     assert status["servers"][2]["state"] == "down"
 
 
-@pytest.mark.parametrize("has_same_machines", [True, False])
-def test_revocation_survives_a_restore(start_cluster, tmp_path, has_same_machines):
+class RevokedCredentialAccepted(AssertionError):
+    pass
+
+
+def expect_acceptance(*values, reason):
+    mark = pytest.mark.xfail(raises=RevokedCredentialAccepted, strict=True, reason=reason)
+    return pytest.param(*values, marks=mark)
+
+
+@pytest.mark.parametrize(
+    "has_same_machines, repeats_revocation",
+    [
+        (True, False),
+        (False, True),
+        expect_acceptance(False, False, reason="bug 39: no restored server has the revocation"),
+    ],
+)
+def test_revocation_survives_a_restore(
+    start_cluster, tmp_path, has_same_machines, repeats_revocation
+):
     cluster = start_cluster(servers=3, shards=1, edges=0, mounts=0)
     authority = cluster.directory / "authority"
     for name in ("stolen", "other"):
@@ -60,10 +79,12 @@ def test_revocation_survives_a_restore(start_cluster, tmp_path, has_same_machine
         (cluster.directory / f"credentials/server-{index}.pem.revocations").unlink(missing_ok=True)
     cluster.up()
 
-    if not has_same_machines:
+    if repeats_revocation:
         result = run_epochfs("credential", "list", authority, *get_cluster_options(cluster))
         assert "revoked" not in result.stdout and "lost revocations" in result.stderr
         assert revoke_credential(cluster, ids["other"]).returncode == 0
+    elif not has_same_machines and not is_refused():
+        raise RevokedCredentialAccepted
     wait_until(is_refused, timeout_seconds=30)
 
 
@@ -102,3 +123,27 @@ def test_a_remount_refuses_a_revoked_server(start_cluster):
 
     assert not list_mount_points(cluster.directory)
     assert f"{credential_id} is revoked" in (cluster.directory / "log/mount-0.log").read_text()
+
+
+@pytest.mark.parametrize(
+    "is_member_running", [True, expect_acceptance(False, reason="bug 43: no member answers")]
+)
+def test_a_command_refuses_a_revoked_server_at_a_listed_address(start_cluster, is_member_running):
+    cluster = start_cluster(servers=2, shards=1, replicas=1, edges=0, mounts=0)
+    credential_id = list_credentials(cluster.directory / "authority")["server-0"]["credential_id"]
+    cluster.run_admin("drain-server", 0)
+    cluster.run_admin("status", "--wait=1min")
+    cluster.kill_node("server-0")
+    wait_until(lambda: revoke_credential(cluster, credential_id).returncode == 0)
+    # With an empty disk, the removed server creates a file system of its own.
+    cluster.delete_node_state("server-0")
+    run_epochfs("cluster", "up", cluster.directory, check=False)
+    log_path = cluster.directory / "log/server-0.log"
+    wait_until(lambda: log_path.read_text().count("leading term=") >= 2)
+    if not is_member_running:
+        cluster.kill_node("server-1", signal.SIGTERM)
+
+    for _ in range(10):
+        status = json.loads(cluster.run_admin("status", "--json", check=False).stdout)
+        if status["servers"][0]["state"] != "removed":
+            raise RevokedCredentialAccepted(status)

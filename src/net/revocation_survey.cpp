@@ -1,0 +1,83 @@
+#include "net/revocation_survey.h"
+
+#include <algorithm>
+#include <future>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "runtime/revocation_set.h"
+
+namespace epochfs::net {
+namespace {
+
+using CredentialIds = std::set<uint64_t>;
+
+constexpr Duration kSurveyTimeout = std::chrono::seconds(3);
+
+// Returns the list of each server that has answered.
+Result<std::vector<CredentialIds>> query_servers(NetworkNodeOptions options,
+                                                 const std::set<std::string>& addresses) {
+  options.bulk_thread_count = 1;
+  options.adopts_revocations = false;
+  ASSIGN_OR_RETURN(const std::unique_ptr<NetworkNode> node, NetworkNode::create(options));
+  ThreadedRuntime& runtime = node->create_runtime(0);
+  std::vector<CredentialIds> lists;
+  std::map<std::string, std::unique_ptr<Connection>> connections;
+  std::promise<void> completion;
+  const std::future<void> future = completion.get_future();
+  const auto finish_query = [&](const std::string& address) {
+    connections.erase(connections.find(address));
+    if (connections.empty() ||
+        (!lists.empty() && 2 * std::ranges::count(lists, lists.back()) > std::ssize(addresses))) {
+      connections.clear();
+      completion.set_value();
+    }
+  };
+  runtime.run_serialized([&] {
+    proto::Message request;
+    request.mutable_revocations();
+    for (const std::string& address : addresses) {
+      const auto& connection = connections[address] =
+          runtime.connect({.address = address, .service_id = kRevocationServiceId});
+      const auto record_list = [&](const proto::Message& reply) {
+        if (const auto& ids = reply.revocations().credential_ids(); reply.has_revocations()) {
+          lists.emplace_back(ids.begin(), ids.end());
+        }
+        finish_query(address);
+      };
+      connection->set_handlers(
+          {.on_message = record_list, .on_closed = [&](const Error&) { finish_query(address); }});
+      connection->send_message(request);
+    }
+  });
+  future.wait_for(kSurveyTimeout);
+  node->stop();
+  return lists;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<NetworkNode>> create_client_node(
+    const NetworkNodeOptions& options, const std::vector<std::string>& server_addresses) {
+  std::vector<CredentialIds> lists;
+  if (server_addresses.size() > 1) {
+    ASSIGN_OR_RETURN(lists,
+                     query_servers(options, {server_addresses.begin(), server_addresses.end()}));
+  }
+  proto::CredentialRevocations revocations;
+  std::map<uint64_t, size_t> report_counts;
+  for (const CredentialIds& list : lists) {
+    for (const uint64_t credential_id : list) {
+      if (++report_counts[credential_id] == (lists.size() + 1) / 2) {
+        revocations.add_credential_ids(credential_id);
+      }
+    }
+  }
+  ASSIGN_OR_RETURN(std::unique_ptr<NetworkNode> node, NetworkNode::create(options));
+  node->add_revocations(revocations);
+  std::ignore = node->store_revocations();  // It logs its error.
+  return node;
+}
+
+}  // namespace epochfs::net
