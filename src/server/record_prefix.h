@@ -42,6 +42,7 @@ enum class RecordPrefix : char {
   kLeaseRelease = 'R',   // Releases that are in progress.
   kLeaseBoundary = 'l',  // Leases by session, in format version 1.
   kWatch = 'W',          // Watches, by object and session.
+  kPendingUpdate = 'U',  // Changes that their watchers may lack, by writer, object and kind.
 };
 
 // The compiler rejects a missing case, and two cases with one byte.
@@ -63,6 +64,7 @@ constexpr bool is_record_prefix(char byte) {
     case RecordPrefix::kLeaseRelease:
     case RecordPrefix::kLeaseBoundary:
     case RecordPrefix::kWatch:
+    case RecordPrefix::kPendingUpdate:
     case RecordPrefix::kParticipant:
     case RecordPrefix::kSession:
     case RecordPrefix::kOutcome:

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "model/watch_update.h"
+#include "participant/change_recorder.h"
 #include "participant/fake_shard.h"
 
 namespace epochfs::server {
@@ -39,6 +40,13 @@ class Watch : public testing::Test {
     return shard.send_request(kWriter, request);
   }
 
+  void change_owner() {
+    ChangeRecorder writer(shard, kWriter);
+    writer.acquire_object(kRootInodeId);
+    writer.change_access(kRootInodeId).set_user_id(7);
+    writer.commit_changes();
+  }
+
   FakeShard shard;
 };
 
@@ -75,6 +83,30 @@ TEST_F(Watch, ReleasesTheWriterWhenItsSessionEnds) {
   const PendingReply reply = await_update();
   shard.end_session(kWatcher);
   EXPECT_TRUE(*reply);
+}
+
+TEST_F(Watch, GetsTheChangeOfAnEndedWriterAcrossTerms) {
+  start_watch();
+  change_owner();
+  shard.start_next_term();
+  EXPECT_TRUE(shard.take_recalls(kWatcher).empty());
+  shard.end_session(kWriter);
+  EXPECT_EQ(shard.take_recalls(kWatcher).size(), 1);
+  shard.start_next_term();
+  shard.run_for(std::chrono::milliseconds(1));
+  const proto::Recall recall = shard.take_recalls(kWatcher).at(0);
+  EXPECT_EQ(recall.update().kind(), proto::WatchUpdate::KIND_ACCESS);
+  shard.send_release(kWatcher, recall.generation());
+  EXPECT_EQ(shard.count_records(RecordPrefix::kPendingUpdate), 0);
+}
+
+TEST_F(Watch, GetsNoAnsweredUpdateAgainWhenTheWriterEnds) {
+  start_watch();
+  change_owner();
+  const PendingReply reply = await_update();
+  shard.send_release(kWatcher, shard.take_recalls(kWatcher).at(0).generation());
+  shard.end_session(kWriter);
+  EXPECT_TRUE(shard.take_recalls(kWatcher).empty());
 }
 
 TEST_F(Watch, LeavesNoRecordAfterItsSession) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -16,6 +17,8 @@
 namespace epochfs::server {
 namespace {
 
+constexpr size_t kMaxSentPendingCount = 16;
+
 std::string encode_watch_key(InodeId inode_id, SessionId session_id = 0) {
   return encode_record_key(RecordPrefix::kWatch, {inode_id, session_id});
 }
@@ -25,6 +28,24 @@ std::optional<uint64_t> read_watch_number(const storage::RecordStore& records, I
   const std::optional<std::string> value =
       records.get_value(encode_watch_key(inode_id, session_id));
   return value ? std::optional(require_well_formed(decode_record_field(*value, 0))) : std::nullopt;
+}
+
+std::string encode_pending_key(SessionId writer_id, InodeId inode_id,
+                               proto::WatchUpdate::Kind kind) {
+  return encode_record_key(RecordPrefix::kPendingUpdate,
+                           {writer_id, inode_id, static_cast<uint64_t>(kind)});
+}
+
+absl::btree_set<InodeId> list_linked_directories(const proto::ChangeSet& part) {
+  absl::btree_set<InodeId> directory_ids;
+  for (const proto::ObjectChange& change : part.objects()) {
+    for (const proto::EntryChange& entry : change.entries()) {
+      if (entry.child_type() == proto::FILE_TYPE_DIRECTORY) {
+        directory_ids.insert(entry.child_id());
+      }
+    }
+  }
+  return directory_ids;
 }
 
 }  // namespace
@@ -75,18 +96,44 @@ PeerResponder WatchService::report_watches(SessionId session_id, PeerResponder r
 }
 
 void WatchService::record_part(SessionId writer_id, const proto::ChangeSet& part) {
+  std::optional<absl::btree_set<InodeId>> linked_ids;
+  // Only the part of its parent shows a new name within one directory.
+  const auto may_be_renamed = [&](InodeId inode_id, const proto::Access& access) {
+    if (access.type() != proto::FILE_TYPE_DIRECTORY || access.parent_ids().empty()) {
+      return false;
+    }
+    if (!linked_ids) {
+      linked_ids = list_linked_directories(part);
+    }
+    return linked_ids->contains(inode_id) ||
+           get_shard_id(access.parent_ids(0)) != context_.get_shard_id();
+  };
   InodeId watched_id = 0;
+  const auto store_pending_update = [&](proto::WatchUpdate::Kind kind) {
+    context_.get_records().put_record(encode_pending_key(writer_id, watched_id, kind),
+                                      encode_record_fields({part.last_sequence()}));
+  };
   for (const proto::ObjectChange& change : part.objects()) {
-    if (!change.has_expected_version() || !change.entries().empty()) {
+    if (!change.has_expected_version() || (!change.entries().empty() && !change.has_access())) {
       continue;
     }
     if (watched_id < change.inode_id()) {
       watched_id = find_next_watched_id(change.inode_id());
     }
-    if (proto::Object record; watched_id == change.inode_id() &&
-                              tables_.objects.read_inode(watched_id, record) &&
-                              record.status().size_bytes() != change.status().size_bytes()) {
+    proto::Object record;
+    if (watched_id != change.inode_id() || list_watchers(watched_id, writer_id).empty() ||
+        !tables_.objects.read_inode(watched_id, record)) {
+      continue;
+    }
+    if (change.entries().empty() && record.status().size_bytes() != change.status().size_bytes()) {
       resized_ids_[writer_id].push_back(watched_id);
+      store_pending_update(proto::WatchUpdate::KIND_SIZE);
+    }
+    if (const proto::Access& access = change.access();
+        change.has_access() &&
+        (access.user_id() != record.access().user_id() ||
+         access.group_id() != record.access().group_id() || may_be_renamed(watched_id, access))) {
+      store_pending_update(proto::WatchUpdate::KIND_ACCESS);
     }
   }
 }
@@ -107,9 +154,25 @@ void WatchService::await_update(SessionId writer_id, const proto::WatchUpdate& u
                                 CredentialRights rights, Task on_done) {
   const InodeId inode_id = update.inode_id();
   if (rights.is_restricted() &&
-      tables_.leases.get_mode(writer_id, {inode_id, kAccessPosition}) == proto::LEASE_MODE_NONE) {
+      tables_.leases.get_mode(writer_id, {inode_id, kAccessPosition}) == proto::LEASE_MODE_NONE &&
+      !context_.get_records().get_value(encode_pending_key(writer_id, inode_id, update.kind()))) {
     on_done();
-    return;
+  } else {
+    update_watchers(writer_id, update, std::move(on_done));
+  }
+}
+
+void WatchService::update_watchers(SessionId writer_id, const proto::WatchUpdate& update,
+                                   Task on_done) {
+  const InodeId inode_id = update.inode_id();
+  const std::string key = encode_pending_key(writer_id, inode_id, update.kind());
+  if (std::optional<std::string> sequence = context_.get_records().get_value(key)) {
+    on_done = [this, key, sequence = std::move(sequence), send_reply = std::move(on_done)] {
+      if (context_.get_records().get_value(key) == sequence) {
+        context_.get_records().erase_record(key);
+      }
+      send_reply();
+    };
   }
   const std::vector<SessionId> watcher_ids = list_watchers(inode_id, writer_id);
   if (watcher_ids.empty()) {
@@ -154,6 +217,49 @@ void WatchService::end_session(SessionId session_id) {
        update != updates_.end() && update->first.first == session_id;
        update = updates_.lower_bound({session_id, 0})) {
     finish_recall(session_id, update->first.second, /*is_expired=*/true);
+  }
+  next_pending_key_ =
+      std::min(next_pending_key_, encode_record_key(RecordPrefix::kPendingUpdate, {session_id}));
+  send_pending_updates();
+}
+
+void WatchService::schedule_pending_updates() {
+  context_.get_runtime().post_task(lifetime_.guard_callback([this] { send_pending_updates(); }));
+}
+
+void WatchService::send_pending_updates() {
+  const storage::RecordStore& records = context_.get_records();
+  const std::string end_key = encode_record_prefix_end(RecordPrefix::kPendingUpdate);
+  while (sent_pending_count_ < kMaxSentPendingCount && next_pending_key_ != end_key) {
+    std::string key;
+    records.scan_range(std::exchange(next_pending_key_, end_key), end_key,
+                       [&](std::string_view found_key, std::string_view) {
+                         key = found_key;
+                         return false;
+                       });
+    if (key.empty()) {
+      return;
+    }
+    const auto get_field = [&](size_t index) {
+      return require_well_formed(decode_record_key_field(key, index));
+    };
+    const SessionId writer_id = get_field(0);
+    if (!read_session_progress(records, writer_id).is_ended) {
+      next_pending_key_ = encode_record_key(RecordPrefix::kPendingUpdate, {writer_id + 1});
+      continue;
+    }
+    PROBE("participant.update_follows_ended_writer");
+    next_pending_key_ = key + '\0';
+    ++sent_pending_count_;
+    update_watchers(
+        writer_id,
+        make_watch_update(get_field(1), static_cast<proto::WatchUpdate::Kind>(get_field(2))),
+        [this] {
+          context_.get_runtime().post_task(lifetime_.guard_callback([this] {
+            --sent_pending_count_;
+            send_pending_updates();
+          }));
+        });
   }
 }
 
