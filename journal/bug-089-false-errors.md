@@ -25,7 +25,7 @@ of every term.
 
 The limits of a path check, about 100,000 ancestors or 130,000 separately leased names, bound the work that
 one client can cause in a task. Removing them needs a check that continues across tasks, which was not
-attempted. `DeepDirectory.IsDeniedToARestrictedCredentialBeyondTheLimitOfOneWalk` shows the limit.
+attempted. `DeepDirectory.IsDeniedToARestrictedCredentialBeyondTheLimitOfOneWalk` has it as an expected failure.
 
 ## Tests
 

@@ -23,6 +23,7 @@ The limit is 128 KiB, which holds two ACLs of the maximum size.
 
 Closed ancestors with over about 16,000 entries in distinct ACLs still leave an orphan only to its owner. An
 orphan's record must have a bound, and a reference to the directory would follow a later loosening.
+`ReachedObject.IsReadableAfterItsUnlinkBeneathThreeLargeAcls` is an expected failure.
 
 ## Tests
 

@@ -15,13 +15,18 @@ that path.
 
 ## Fix
 
-The watcher then refreshes the file under a lease, which recalls those keys.
+The request for the size recalls those keys; see [bug 521](bug-521-restricted-append-has-old-offset.md). A denied request
+is repeated each second while the file is open.
 
 ## What remains
 
-If the key is an ancestor's (see bug 521), that first size arrives a few round trips after the writer's call. The recall cannot complete earlier, because it
-waits for that call.
+A size that a closed ancestor has withheld arrives up to a second after that ancestor is opened. Bug 521 has the test.
 
 ## Tests
 
 `tests/reproducers/programs/restricted_reader_misses_append_after_chmod.py` passes.
+`test_size_reaches_the_kernel_once_an_ancestor_is_reopened` failed without the repetition, and passes.
+
+## Cost
+
+One request per second for each open file that was resized beneath a closed ancestor.

@@ -18,11 +18,20 @@ The update carried no size, as in bug 397, so the append left the descriptor's o
 A lease on the file's own access key no longer withholds its committed size. The parents and the size come from one
 committed record, so the check of that path is valid.
 
+If the writer holds the access key of an ancestor, the request for the size recalls that key. The pending write does not
+delay that recall, because it has changed only the file.
+
 ## What remains
 
-The size is still late if the writer holds the access key of an ancestor, as after a `chmod` of the directory. That change
-may be committed but not yet applied on its shard, so the path cannot be checked. No test shows this case.
+The servers must send no size while an ancestor is closed, and the `chmod` that opens it waits for no watcher. The mount
+asks again each second. An append within that second has the old offset, as in bug 65.
+`test_append_follows_a_remote_append_below_a_reopened_ancestor` is an expected failure.
 
 ## Tests
 
 `tests/reproducers/programs/write_under_lock_file_overwrites_saved_record.py` passes.
+`test_append_follows_a_remote_append_below_a_changed_ancestor` failed for a `chmod` before the recall, and passes.
+
+## Cost
+
+Such a writer loses its exclusive lease on the ancestor, and needs a round trip to pin it again.

@@ -6,6 +6,7 @@ import mmap
 import os
 import signal
 import subprocess
+import time
 import tomllib
 from contextlib import ExitStack
 from pathlib import Path
@@ -13,6 +14,7 @@ from pathlib import Path
 import pytest
 from harness import EPOCHFS, TIMEOUT_SECONDS, list_mount_points, run_epochfs, wait_until
 from posix_support import USER_ID, expect_errno, needs_root, run_as_user
+from test_watches import get_kernel_size, open_descriptor
 
 OTHER_ID = USER_ID + 1
 
@@ -77,6 +79,63 @@ def create_owned(path, owner_id, mode, content=None):
         path.write_text(content)
     os.chown(path, owner_id, owner_id)
     path.chmod(mode)
+
+
+def append_after_remote_append(cluster, change_before, change_after=lambda directory: None):
+    """Returns the log after a record of each mount. The second one takes two calls."""
+    directory = cluster.mounts[0] / "directory"
+    create_owned(directory, OTHER_ID, 0o755)
+    create_owned(directory / "log", USER_ID, 0o644, "")
+    with (
+        open(cluster.directory / "workstation/directory/log", "wb", buffering=0) as second,
+        open(directory / "log", "a+b", buffering=0) as first,
+    ):
+        change_before(directory)
+        first.write(b"[a saved record]")
+        change_after(directory)
+        os.pwritev(second.fileno(), [b"header:"], -1, os.RWF_APPEND)
+        second.write(b"body")
+        return os.pread(first.fileno(), 100, 0)
+
+
+@needs_root
+@pytest.mark.parametrize(
+    "change_ancestor",
+    [lambda path: path.chmod(0o775), lambda path: path.rename(path.with_name("moved"))],
+    ids=["chmod", "rename"],
+)
+def test_append_follows_a_remote_append_below_a_changed_ancestor(workstation, change_ancestor):
+    content = append_after_remote_append(workstation[0], change_ancestor)
+    assert content == b"[a saved record]header:body"
+
+
+@needs_root
+def test_size_reaches_the_kernel_once_an_ancestor_is_reopened(workstation):
+    cluster = workstation[0]
+    directory = cluster.mounts[0] / "directory"
+    create_owned(directory, OTHER_ID, 0o755)
+    create_owned(directory / "log", USER_ID, 0o644, "")
+    with open_descriptor(cluster.directory / "workstation/directory/log") as descriptor:
+        directory.chmod(0o700)
+        (directory / "log").write_text("record")
+        time.sleep(1.5)
+        assert get_kernel_size(descriptor) == 0
+        directory.chmod(0o755)
+        wait_until(lambda: get_kernel_size(descriptor) == 6, timeout_seconds=30)
+
+
+class RecordOverwritten(AssertionError):
+    pass
+
+
+@needs_root
+@pytest.mark.xfail(raises=RecordOverwritten, strict=True, reason="bug 521: the size was withheld")
+def test_append_follows_a_remote_append_below_a_reopened_ancestor(workstation):
+    content = append_after_remote_append(
+        workstation[0], lambda path: path.chmod(0o700), lambda path: path.chmod(0o755)
+    )
+    if not content.startswith(b"[a saved record]"):
+        raise RecordOverwritten(content)
 
 
 def test_issued_credentials_are_private_and_listed(tmp_path):

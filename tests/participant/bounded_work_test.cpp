@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -214,7 +215,9 @@ TEST(DeepDirectory, IsDeniedToARestrictedCredentialBeyondTheLimitOfOneWalk) {
     return shard.await_acquire(kReader, request).failure().error_number();
   };
   EXPECT_EQ(get_error_number(directory_ids[500]), 0);
-  EXPECT_EQ(get_error_number(directory_ids.back()), EACCES);
+  const auto error_number = get_error_number(directory_ids.back());
+  EXPECT_EQ(error_number, EACCES);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, 0) << "bug 89", "bug 89");
 }
 
 TEST(DeepDirectory, HasItsAncestorsListedInParts) {

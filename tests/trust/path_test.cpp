@@ -80,6 +80,52 @@ TEST_F(ReachedObject, StaysUsableAfterAMoveBeneathSearchOnlyDirectoriesAndANewSe
   EXPECT_THAT(read_by_id(user, file_id), FailsWith(kEacces));
 }
 
+TEST_F(ReachedObject, StaysUsableAfterAMoveIfItWasPrefetchedOrCreated) {
+  commit_directory(0, "/drop", 0711);
+  commit_directory(1, "/old", 0777);
+  for (int index = 0; index < 20; ++index) {
+    commit_file(1, fmt::format("/old/{}", index), 0644, "data");
+  }
+  ASSERT_OK(user.list_directory("/old"));
+  ASSERT_OK(user.create_object("/old/20", make_own_file()));
+  ASSERT_OK(user.write_file("/old/20", 0, "data"));
+  std::array<InodeId, 21> file_ids{};
+  for (size_t index = 0; index < file_ids.size(); ++index) {
+    file_ids.at(index) = open_file(fmt::format("/old/{}", index));
+  }
+  for (size_t index = 0; index < file_ids.size(); ++index) {
+    ASSERT_OK(owner.rename_path(fmt::format("/old/{}", index), fmt::format("/drop/{}", index)));
+  }
+  const InodeId unknown_id = commit_file(1, "/drop/unknown", 0644);
+  expire_session();
+  for (const InodeId file_id : file_ids) {
+    EXPECT_EQ(read_by_id(user, file_id), "data") << file_id;
+  }
+  EXPECT_THAT(read_by_id(user, unknown_id), FailsWith(kEacces));
+}
+
+TEST_F(ReachedObject, HasACommittedStatusOnlyWhileTheWriterOfAnAncestorLeavesItOpen) {
+  commit_directory(0, "/a", 0755);
+  commit_directory(1, "/a/b", 0755);
+  commit_file(1, "/a/b/file", 0666, "");
+  const InodeId file_id = open_file("/a/b/file");
+  uint64_t size_bytes = 0;
+  for (const char* path : {"/a", "/a/b"}) {
+    for (const uint32_t mode : {0775, 0700, 0755}) {
+      ASSERT_OK(owner.set_attributes(path, {.mode = mode}));
+      ASSERT_OK(owner.write_file("/a/b/file", size_bytes++, "x"));
+      ASSERT_OK(owner.flush_mutations());
+      cluster.run_for(100ms);
+      std::optional<uint64_t> read_bytes;
+      user.get_client().read_committed_status(file_id, [&](const proto::Status* status) {
+        read_bytes = status == nullptr ? 0 : status->size_bytes();
+      });
+      ASSERT_TRUE(cluster.get_world().run_until([&] { return read_bytes.has_value(); }));
+      EXPECT_EQ(read_bytes, mode == 0700 ? 0 : size_bytes) << path;
+    }
+  }
+}
+
 TEST_F(ReachedObject, IsWritableOnlyWhileOneOfItsLinksIsReachable) {
   commit_directory(0, "/a", 0755);
   commit_directory(0, "/a/inner", 0755);
@@ -147,7 +193,8 @@ TEST_F(ReachedObject, IsNotWritableByAModifiedClientBeneathAClosedAncestor) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "before") << "bug 48", "bug 48");
 }
 
-TEST_F(ReachedObject, IsReadableAfterItsUnlinkBeneathALargeAclThatAdmitsItsGroup) {
+// Admits the owner, the group and 8,000 users.
+std::string make_large_acl(uint32_t first_user_id) {
   std::string acl("\2\0\0\0", 4);
   const auto add_entry = [&](uint16_t tag, uint16_t permission_bits, uint32_t id = UINT32_MAX) {
     const auto bytes =
@@ -155,12 +202,33 @@ TEST_F(ReachedObject, IsReadableAfterItsUnlinkBeneathALargeAclThatAdmitsItsGroup
     acl.append(bytes.begin(), bytes.end());
   };
   add_entry(ACL_USER_OBJ, 7);
-  for (uint32_t user_id = 1000; user_id < 9000; ++user_id) {
+  for (uint32_t user_id = first_user_id; user_id < first_user_id + 8000; ++user_id) {
     add_entry(ACL_USER, 5, user_id);
   }
   add_entry(ACL_GROUP_OBJ, 5);
   add_entry(ACL_MASK, 5);
   add_entry(ACL_OTHER, 0);
+  return acl;
+}
+
+TEST_F(ReachedObject, IsReadableAfterItsUnlinkBeneathThreeLargeAcls) {
+  std::string path;
+  for (const uint32_t first_user_id : {1000, 10000, 20000}) {
+    commit_directory(0, path += "/a", 0750);
+    const std::string acl = make_large_acl(first_user_id);
+    ASSERT_OK(owner.set_attributes(
+        path, {.group_id = kGroupId,
+               .extended_attribute = client::ExtendedAttributeChange{kAccessAclName, acl}}));
+  }
+  commit_file(0, path += "/file", 0644, "public");
+  const InodeId file_id = open_file(path);
+  ASSERT_OK(owner.unlink_file(path));
+  const Result<std::string> content = read_by_id(user, file_id);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "public") << "bug 314", "bug 314");
+}
+
+TEST_F(ReachedObject, IsReadableAfterItsUnlinkBeneathALargeAclThatAdmitsItsGroup) {
+  const std::string acl = make_large_acl(1000);
   commit_directory(0, "/a", 0750);
   ASSERT_OK(owner.set_attributes(
       "/a", {.group_id = kGroupId,

@@ -379,9 +379,7 @@ void LeaseAcquirer::install_grant(const Request& request, proto::AcquireReply& r
   }
   cache_.install_grant(granted, request.required, *reply.mutable_objects());
   install_snapshots(request, reply);
-  for (const proto::LookupProof& proof : reply.lookup_proofs()) {
-    paths_.record_proof(proof);
-  }
+  paths_.record_proofs(reply, cache_);
   watches_.record_grant(reply);
 
   const TimePoint retry_time = context_.runtime.get_time() + kBackingRetryDelay;

@@ -52,7 +52,7 @@ class LeaseAcquirer {
                std::bind_front(&LeaseAcquirer::send_background_request, this)),
         working_set_(context, cache, disk_cache,
                      std::bind_front(&LeaseAcquirer::send_background_request, this)),
-        snapshots_(context.runtime, cache, make_request_sender()),
+        snapshots_(context.runtime, cache, watches_, make_request_sender()),
         listings_(context, cache, make_request_sender()) {}
 
   // Requests what is missing, unless it is already requested. Returns the requests to wait for.
@@ -138,9 +138,9 @@ class LeaseAcquirer {
   PrefetchPlanner planner_;
   PageResolver pages_;
   WorkingSet working_set_;
+  WatchTable watches_{context_.runtime, requester_, cache_};
   StatusSnapshots snapshots_;
   ListingSnapshots listings_;
-  WatchTable watches_{context_.runtime, requester_, cache_};
   std::list<Request> requests_;
   // By each object that they require, then by number.
   absl::btree_map<std::pair<InodeId, uint64_t>, const Request*> requests_by_object_;

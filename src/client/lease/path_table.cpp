@@ -8,30 +8,33 @@ namespace epochfs::client {
 
 void PathTable::record_entry(InodeId child_id, Key entry_key) {
   entry_keys_[child_id] = entry_key;
-  schedule_pruning();
+  // In a later task, because the caller of a lookup adds its reference afterwards.
+  if (entry_keys_.size() > pruning_size_ && !pruning_timer_.is_pending()) {
+    pruning_timer_.start_once(Duration::zero(), [this] { erase_unused_entries(); });
+  }
 }
 
-void PathTable::record_proof(const proto::LookupProof& proof) {
-  proofs_[proof.inode_id()] = {proof.parent_id(), proof.token()};
-  schedule_pruning();
+void PathTable::record_proofs(const proto::AcquireReply& grant, const ObjectCache& cache) {
+  for (const proto::LookupProof& proof : grant.lookup_proofs()) {
+    const InodeId first_id = proof.first_inode_id();
+    proofs_.assign_value({{first_id, 0}, {first_id + proof.inode_count(), 0}},
+                         {first_id, proof.inode_count(), proof.parent_id(), proof.token()});
+  }
+  if (proofs_.get_boundary_count() > proof_pruning_size_) {
+    erase_unused_proofs(cache);
+  }
 }
 
 std::optional<proto::LookupProof> PathTable::find_proof(InodeId inode_id) const {
-  const auto entry = proofs_.find(inode_id);
-  if (entry == proofs_.end()) {
+  const Proof& proof = proofs_.get_value({inode_id, kAccessPosition});
+  if (proof.inode_count == 0) {
     return std::nullopt;
   }
-  proto::LookupProof proof;
-  proof.set_inode_id(inode_id);
-  proof.set_token(entry->second.token);
-  return proof;
-}
-
-// In a later task, because the caller of a lookup adds its reference afterwards.
-void PathTable::schedule_pruning() {
-  if (entry_keys_.size() + proofs_.size() > pruning_size_ && !pruning_timer_.is_pending()) {
-    pruning_timer_.start_once(Duration::zero(), [this] { erase_unreferenced_paths(); });
-  }
+  proto::LookupProof message;
+  message.set_first_inode_id(proof.first_inode_id);
+  message.set_inode_count(proof.inode_count);
+  message.set_token(proof.token);
+  return message;
 }
 
 std::optional<Key> PathTable::find_unleased_key(InodeId inode_id, const ObjectCache& cache,
@@ -59,11 +62,13 @@ std::optional<Key> PathTable::find_unleased_proven_key(InodeId inode_id,
   std::optional<Key> unleased_key;
   absl::flat_hash_set<InodeId> visited_ids;
   while (visited_ids.insert(inode_id).second) {
-    if (const auto proof = proofs_.find(inode_id); proof != proofs_.end()) {
-      if (!is_readable(cache.get_mode({inode_id, kAccessPosition}))) {
-        unleased_key = Key{inode_id, kAccessPosition};
-      }
-      inode_id = proof->second.parent_id;
+    const Key key{inode_id, kAccessPosition};
+    const Proof& proof = proofs_.get_value(key);
+    if (proof.inode_count != 0 && !is_readable(cache.get_mode(key))) {
+      unleased_key = key;
+    }
+    if (proof.parent_id != 0) {
+      inode_id = proof.parent_id;
     } else if (const auto entry = entry_keys_.find(inode_id); entry != entry_keys_.end()) {
       inode_id = entry->second.inode_id;
     }
@@ -71,32 +76,48 @@ std::optional<Key> PathTable::find_unleased_proven_key(InodeId inode_id,
   return unleased_key;
 }
 
-void PathTable::erase_unreferenced_paths() {
-  absl::flat_hash_set<InodeId> ancestor_ids;
+absl::btree_set<InodeId> PathTable::list_used_objects() const {
+  absl::btree_set<InodeId> used_ids;
   std::vector<InodeId> unvisited_ids;
-  const auto add_ancestor = [&](InodeId inode_id) {
-    if (ancestor_ids.insert(inode_id).second) {
-      unvisited_ids.push_back(inode_id);
-    }
-  };
   for (const auto& reference : references_) {
     for (unvisited_ids.push_back(reference.first); !unvisited_ids.empty();) {
       const InodeId inode_id = unvisited_ids.back();
       unvisited_ids.pop_back();
+      if (!used_ids.insert(inode_id).second) {
+        continue;
+      }
       if (const auto entry = entry_keys_.find(inode_id); entry != entry_keys_.end()) {
-        add_ancestor(entry->second.inode_id);
+        unvisited_ids.push_back(entry->second.inode_id);
       }
-      if (const auto proof = proofs_.find(inode_id); proof != proofs_.end()) {
-        add_ancestor(proof->second.parent_id);
-      }
+      unvisited_ids.push_back(proofs_.get_value({inode_id, kAccessPosition}).parent_id);
     }
   }
-  const auto is_unused = [&](const auto& entry) {
-    return !references_.contains(entry.first) && !ancestor_ids.contains(entry.first);
-  };
-  absl::erase_if(entry_keys_, is_unused);
-  absl::erase_if(proofs_, is_unused);
-  pruning_size_ = kMinPruningSize + ((entry_keys_.size() + proofs_.size()) * 3 / 2);
+  return used_ids;
+}
+
+void PathTable::erase_unused_entries() {
+  const absl::btree_set<InodeId> used_ids = list_used_objects();
+  absl::erase_if(entry_keys_, [&](const auto& entry) { return !used_ids.contains(entry.first); });
+  pruning_size_ = kMinPruningSize + (entry_keys_.size() * 3 / 2);
+}
+
+// A leased object can get a reference without another grant.
+void PathTable::erase_unused_proofs(const ObjectCache& cache) {
+  const absl::btree_set<InodeId> used_ids = list_used_objects();
+  proofs_.update_runs(kAllKeys, [&](const KeyRange& run, Proof& proof) {
+    if (proof.inode_count == 0) {
+      return;
+    }
+    bool is_used =
+        used_ids.lower_bound(run.begin.inode_id) != used_ids.lower_bound(run.end.inode_id);
+    cache.get_leases().visit_runs(
+        run, [&](const KeyRange&, LeaseMode mode) { is_used = is_used || is_readable(mode); });
+    if (!is_used) {
+      proof = {};
+    }
+  });
+  proof_pruning_size_ =
+      kMinPruningSize + (proofs_.get_boundary_count() * 3 / 2) + (used_ids.size() / 8);
 }
 
 }  // namespace epochfs::client

@@ -83,14 +83,37 @@ bool StatusSnapshots::count_leased_name(InodeId directory_id) {
 
 void StatusSnapshots::read_committed_status(InodeId inode_id,
                                             const Client::StatusCallback& on_status) {
+  send_committed_read(inode_id, on_status, /*is_retry=*/false);
+}
+
+void StatusSnapshots::send_committed_read(InodeId inode_id, const Client::StatusCallback& on_status,
+                                          bool is_retry) {
+  constexpr Duration kRetryInterval = std::chrono::seconds(1);
+
   proto::AcquireRequest request;
   request.add_committed_status_ids(inode_id);
   send_request_(get_shard_id(inode_id), std::move(request),
                 [=, this](const proto::AcquireReply& reply) {
-                  on_status(reply.snapshots().empty() || is_status_leased(inode_id)
-                                ? nullptr
-                                : &reply.snapshots(0).status());
+                  if (!reply.snapshots().empty()) {
+                    on_status(is_status_leased(inode_id) ? nullptr : &reply.snapshots(0).status());
+                    return;
+                  }
+                  denied_reads_[inode_id] = on_status;
+                  if (!retry_timer_.is_pending()) {
+                    retry_timer_.start_once(kRetryInterval, [this] { retry_denied_reads(); });
+                  }
+                  if (!is_retry) {
+                    on_status(nullptr);
+                  }
                 });
+}
+
+void StatusSnapshots::retry_denied_reads() {
+  for (const auto& [inode_id, on_status] : std::exchange(denied_reads_, {})) {
+    if (watches_.is_watching(inode_id)) {
+      send_committed_read(inode_id, on_status, /*is_retry=*/true);
+    }
+  }
 }
 
 bool StatusSnapshots::is_status_leased(InodeId inode_id) const {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "client/cache/object_cache.h"
+#include "client/lease/watch_table.h"
 #include "client/link/shard_requester.h"
 #include "proto/shard.pb.h"
 #include "runtime/timer.h"
@@ -31,8 +32,13 @@ class StatusSnapshots {
   using GrantHandler = std::function<void(const proto::AcquireReply&)>;
   using RequestSender = std::function<SharedOutcome(ShardId, proto::AcquireRequest, GrantHandler)>;
 
-  StatusSnapshots(Runtime& runtime, const ObjectCache& cache, RequestSender send_request)
-      : runtime_(runtime), cache_(cache), send_request_(std::move(send_request)), timer_(runtime) {}
+  StatusSnapshots(Runtime& runtime, const ObjectCache& cache, const WatchTable& watches,
+                  RequestSender send_request)
+      : runtime_(runtime),
+        cache_(cache),
+        watches_(watches),
+        send_request_(std::move(send_request)),
+        timer_(runtime) {}
 
   [[nodiscard]] bool contains(InodeId inode_id) const { return snapshots_.contains(inode_id); }
   // Returns null if no snapshot can answer an operation that started at `start_time`. Repeated use
@@ -49,7 +55,8 @@ class StatusSnapshots {
   // each takes memory on the shard. Call it after install_status.
   bool count_leased_name(InodeId directory_id);
 
-  // Implements Client::read_committed_status.
+  // Implements Client::read_committed_status. No update follows when an ancestor is opened again,
+  // so a denied read is repeated while the file is watched, and its success runs `on_status` again.
   void read_committed_status(InodeId inode_id, const Client::StatusCallback& on_status);
 
  private:
@@ -65,13 +72,19 @@ class StatusSnapshots {
 
   [[nodiscard]] bool is_status_leased(InodeId inode_id) const;
   SharedOutcome request_status(InodeId inode_id);
+  void send_committed_read(InodeId inode_id, const Client::StatusCallback& on_status,
+                           bool is_retry);
+  void retry_denied_reads();
   void erase_unused_snapshots();
 
   Runtime& runtime_;
   const ObjectCache& cache_;
+  const WatchTable& watches_;
   RequestSender send_request_;
   absl::btree_map<InodeId, Snapshot> snapshots_;
   Timer timer_;
+  absl::btree_map<InodeId, Client::StatusCallback> denied_reads_;
+  Timer retry_timer_{runtime_};
 };
 
 }  // namespace epochfs::client

@@ -24,6 +24,7 @@ class WatchTable {
   void record_watch(InodeId inode_id) { own_ids_.insert(inode_id); }
   // Does nothing unless the session watches the object.
   void stop_watch(InodeId inode_id);
+  [[nodiscard]] bool is_watching(InodeId inode_id) const { return own_ids_.contains(inode_id); }
 
   // Requires an exclusive lease on the key that would change. May be true after the last watch
   // ends.

@@ -2,11 +2,12 @@
 // update is answered, so no step may wait for that lease.
 
 #include <chrono>
-#include <functional>
 #include <memory>
+#include <utility>
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
+#include "runtime/timer.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -22,16 +23,28 @@ void Coherence::update_size(InodeId inode_id, const Task& on_done) {
   if (!options_.has_open_requests) {
     kernel_.release_inodes({{.inode_id = inode_id}});
   }
+  // The check of a restricted credential's path recalls ancestors, which a cut office can hold.
+  const Task answer_once = [pending = std::make_shared<Task>(on_done)] {
+    if (*pending) {
+      std::exchange(*pending, nullptr)();
+    }
+  };
+  const auto timeout = std::make_shared<Timer>(runtime_);
+  timeout->start_once(get_update_deadline() - runtime_.get_time(),
+                      lifetime_.guard_callback(answer_once));
   client_->read_committed_status(
-      inode_id, lifetime_.guard_callback(std::bind_front(&Coherence::apply_committed_size, this,
-                                                         inode_id, last_sequence_, on_done)));
+      inode_id, lifetime_.guard_callback(
+                    [=, this, read_sequence = last_sequence_](const proto::Status* status) {
+                      timeout->cancel();
+                      apply_committed_size(inode_id, read_sequence, answer_once, status);
+                    }));
 }
 
 void Coherence::apply_committed_size(InodeId inode_id, uint64_t read_sequence, const Task& on_done,
                                      const proto::Status* status) {
   KernelInode* inode = inodes_.find_inode(inode_id);
   if (status == nullptr) {
-    update_access(inode_id, [] {});  // The check of a restricted credential's path needs a recall.
+    update_access(inode_id, [] {});
   }
   if (inode == nullptr || status == nullptr || inode->has_pages) {
     on_done();  // A page was filled at the current size.

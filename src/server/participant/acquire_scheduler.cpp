@@ -72,9 +72,7 @@ void AcquireScheduler::handle_request(const proto::RelayedRequest& request,
   shorten_required_ranges(tables_, waiter.request);
   if (rights.is_restricted()) {
     PathQuery query = make_path_query(request);
-    if (is_valid_lookup_proof(context_, waiter.credential, waiter.request.lookup_proof())) {
-      query.proven_id = waiter.request.lookup_proof().inode_id();
-    }
+    query.proven_id = find_proven_object(context_, waiter.credential, waiter.request);
     waiter.paths = start_path_check(waiter.id, std::move(query));
   }
   admit_waiter(element);

@@ -7,10 +7,11 @@
 
 namespace epochfs::server {
 
-// Adds one for each directory and each required object whose access record is in `grant`.
+// Covers the fresh ids of `grant`, and each object whose access key it leases.
 void add_lookup_proofs(ShardContext& context, const proto::Credential& credential,
                        const proto::AcquireRequest& request, proto::AcquireReply& grant);
-[[nodiscard]] bool is_valid_lookup_proof(ShardContext& context, const proto::Credential& credential,
-                                         const proto::LookupProof& proof);
+// Returns 0 unless `request` has a valid proof.
+[[nodiscard]] InodeId find_proven_object(ShardContext& context, const proto::Credential& credential,
+                                         const proto::AcquireRequest& request);
 
 }  // namespace epochfs::server

@@ -114,7 +114,8 @@ bool PathCheck::are_answers_outdated() const {
 
 void PathCheck::record_outdated_answers() {
   PROBE("participant.search_check_outdated");
-  if (++outdated_count_ % kMaxOutdatedCount != 0) {
+  // The writer of a committed status may answer no recall of it until this request is answered.
+  if (++outdated_count_ % kMaxOutdatedCount != 0 || query_.committed_id != 0) {
     return;
   }
   for (const KeyRange& range : query_.required_ranges) {
@@ -198,6 +199,7 @@ PathQuery make_path_query(const proto::RelayedRequest& relayed) {
   const auto& status_ids = acquire.committed_status_ids();
   if (status_ids.size() == 1 && query.required_ranges.empty() && query.optional_ids.empty()) {
     query.committed_id = status_ids[0];
+    query.required_ranges.push_back(make_object_range(query.committed_id));
   }
   query.optional_ids.insert(query.optional_ids.end(), status_ids.begin(), status_ids.end());
   return query;
