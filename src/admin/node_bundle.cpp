@@ -58,7 +58,7 @@ Result<std::string> make_options_text(const fs::path& path, const NodeBundle& bu
     return config.find(fmt::format("\"{}\"", bundle.address)) != std::string::npos ||
            config.find(fmt::format("'{}'", bundle.address)) != std::string::npos;
   };
-  if (has_address(config_text) &&
+  if (!bundle.is_added && has_address(config_text) &&
       !has_address(read_whole_file(path / "cluster.toml").value_or(config_text))) {
     text = std::regex_replace(text, std::regex(R"( *--listen[ =][^\s"']+)"), "");
     text = std::regex_replace(text, std::regex("--id[ =][0-9]+"),
@@ -71,7 +71,7 @@ Result<std::string> make_options_text(const fs::path& path, const NodeBundle& bu
 
 NodeBundle make_server_bundle(ServerId server_id, const std::string& address, bool is_added) {
   return {fmt::format("server-{}", server_id), proto::ROLE_SERVER, address,
-          fmt::format("--id {}{}", server_id, format_listen_option(address, is_added))};
+          fmt::format("--id {}{}", server_id, format_listen_option(address, is_added)), is_added};
 }
 
 NodeBundle make_edge_bundle(const std::string& site_name, uint32_t edge_id,
@@ -81,7 +81,8 @@ NodeBundle make_edge_bundle(const std::string& site_name, uint32_t edge_id,
   std::ranges::replace(suffix, ':', '-');
   return {shorten_name(fmt::format("edge-{}-{}", site_name, suffix)), proto::ROLE_EDGE, address,
           fmt::format("--site {} --id {}{}", site_name, edge_id,
-                      format_listen_option(address, is_added))};
+                      format_listen_option(address, is_added)),
+          is_added};
 }
 
 Result<void> write_node_bundles(const fs::path& directory, const fs::path& config_path,

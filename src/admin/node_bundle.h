@@ -16,6 +16,7 @@ struct NodeBundle {
   proto::Role role = proto::ROLE_UNSPECIFIED;
   std::string address;
   std::string arguments;
+  bool is_added = false;
 };
 
 // `is_added` says that the cluster file does not list the node.

@@ -44,10 +44,12 @@ void MemoryGovernor::evict_objects(const std::function<bool(InodeId)>& is_needed
            !inode.page_reservation && !is_needed(inode.inode_id);
   };
   const bool has_uncommitted_mutations = accepted_sequence > committed_sequence;
+  const uint64_t initial_bytes = cache_.get_memory_bytes();
   for (const KeyRange& range : cache_.evict_objects(limit_bytes - (limit_bytes / kEvictionDivisor),
                                                     has_uncommitted_mutations, is_evictable)) {
     acquirer_.add_barrier({.range = range, .sequence = committed_sequence});
   }
+  evicted_bytes_ += initial_bytes - std::min(initial_bytes, cache_.get_memory_bytes());
   next_eviction_bytes_ = 0;
   if (cache_.get_memory_bytes() > limit_bytes) {
     next_eviction_bytes_ = cache_.get_memory_bytes() + (limit_bytes / kEvictionDivisor);

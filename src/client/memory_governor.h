@@ -25,6 +25,7 @@ class MemoryGovernor {
   void enforce_limits(const std::function<bool(InodeId)>& is_needed);
   // Whether a mutation may be accepted now. If not, the waiting operations are retried later.
   [[nodiscard]] bool has_capacity() const;
+  [[nodiscard]] uint64_t get_evicted_bytes() const { return evicted_bytes_; }
 
  private:
   void evict_objects(const std::function<bool(InodeId)>& is_needed);
@@ -34,6 +35,7 @@ class MemoryGovernor {
   ObjectCache& cache_;
   BlockCache& blocks_;
   LeaseAcquirer& acquirer_;
+  uint64_t evicted_bytes_ = 0;
   // Set when eviction fell short. It is not tried again before this commit or this size.
   Sequence pushout_sequence_ = 0;
   uint64_t next_eviction_bytes_ = 0;

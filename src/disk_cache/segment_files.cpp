@@ -45,9 +45,7 @@ Result<uint64_t> SegmentFiles::bind_to_identity(std::string_view identity) const
     }
   }
   // A segment that survives this matches no key under the new seed.
-  for (const uint64_t segment_id : list_segment_ids()) {
-    remove_segment(segment_id);
-  }
+  remove_all_segments();
   std::random_device device;
   const uint64_t seed = std::uniform_int_distribution<uint64_t>()(device);
   ASSIGN_OR_RETURN(const File file,
@@ -127,6 +125,12 @@ Result<void> SegmentFiles::write_segment(const SegmentWrite& write, uint64_t min
   ASSIGN_OR_RETURN(const File file, File::open_path(get_path(write.segment_id, kIndexExtension),
                                                     O_WRONLY | O_CREAT));
   return file.write_range(write.index_offset, write.index_entries);
+}
+
+void SegmentFiles::remove_all_segments() const {
+  for (const uint64_t segment_id : list_segment_ids()) {
+    remove_segment(segment_id);
+  }
 }
 
 void SegmentFiles::remove_segment(uint64_t segment_id) const {

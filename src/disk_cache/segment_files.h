@@ -66,6 +66,7 @@ class SegmentFiles {
   [[nodiscard]] Result<void> write_segment(const SegmentWrite& write, uint64_t min_free_bytes,
                                            bool is_write_through) const;
   void remove_segment(uint64_t segment_id) const;
+  void remove_all_segments() const;
 
  private:
   [[nodiscard]] std::filesystem::path get_path(uint64_t segment_id,

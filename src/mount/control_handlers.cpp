@@ -171,6 +171,8 @@ void handle_warmup(fuse::FuseAdapter& adapter, const ControlRequest& request,
                         {"prefetch_bytes", capacity.prefetch_bytes},
                         {"retained_bytes", capacity.retained_bytes},
                         {"loss_count", capacity.loss_count},
+                        {"evicted_bytes", capacity.evicted_bytes},
+                        {"lease_request_count", capacity.lease_request_count},
                         {"unknown_ids", unknown_ids}};
           }));
         }

@@ -12,10 +12,7 @@ Result<disk_cache::DiskCacheOptions> make_disk_cache_options(
     std::optional<uint64_t> capacity_bytes) {
   std::error_code error;
   if (capacity_bytes == 0U) {
-    const disk_cache::SegmentFiles files(path);
-    for (const uint64_t segment_id : files.list_segment_ids()) {
-      files.remove_segment(segment_id);
-    }
+    disk_cache::SegmentFiles(path).remove_all_segments();
   }
   const uint64_t disk_bytes = std::filesystem::space(path.parent_path(), error).capacity;
   ASSIGN_OR_RETURN(std::string certificates, read_whole_file(credential_path));

@@ -38,12 +38,15 @@ Result<client::CacheCapacity> query_capacity(const system::MountEntry& mount) {
   ASSIGN_OR_RETURN(const json reply,
                    send_control_request(mount, "warmup", {{"ranges", json::array()}}));
   const uint64_t data_bytes = reply.value("data_bytes", uint64_t{0});
-  return client::CacheCapacity{.object_count = reply.value("object_count", uint64_t{0}),
-                               .block_count = reply.value("block_count", uint64_t{0}),
-                               .data_bytes = data_bytes,
-                               .prefetch_bytes = reply.value("prefetch_bytes", uint64_t{0}),
-                               .retained_bytes = reply.value("retained_bytes", data_bytes),
-                               .loss_count = reply.value("loss_count", uint64_t{0})};
+  return client::CacheCapacity{
+      .object_count = reply.value("object_count", uint64_t{0}),
+      .block_count = reply.value("block_count", uint64_t{0}),
+      .data_bytes = data_bytes,
+      .prefetch_bytes = reply.value("prefetch_bytes", uint64_t{0}),
+      .retained_bytes = reply.value("retained_bytes", data_bytes),
+      .loss_count = reply.value("loss_count", uint64_t{0}),
+      .evicted_bytes = reply.value("evicted_bytes", uint64_t{0}),
+      .lease_request_count = reply.value("lease_request_count", uint64_t{0})};
 }
 
 class Warmup {
@@ -283,8 +286,27 @@ Result<WarmupProgress> warm_up_tree(const WarmupOptions& options,
                       options.path.string(), error.message());
   }
   ASSIGN_OR_RETURN(system::MountEntry mount, system::find_epochfs_mount(real_path));
-  ASSIGN_OR_RETURN(const client::CacheCapacity capacity, query_capacity(mount));
-  return Warmup(options, std::move(mount), capacity, on_progress).run_warmup();
+  uint64_t previous_evicted_bytes = UINT64_MAX;
+  // The metadata is cached if a pass has evicted nothing, or has not had to request anything.
+  for (int pass_count = 0; pass_count < kMaxPassCount; ++pass_count) {
+    ASSIGN_OR_RETURN(const client::CacheCapacity initial, query_capacity(mount));
+    ASSIGN_OR_RETURN(WarmupProgress progress,
+                     Warmup(options, mount, initial, on_progress).run_warmup());
+    ASSIGN_OR_RETURN(const client::CacheCapacity current, query_capacity(mount));
+    if (current.evicted_bytes == initial.evicted_bytes ||
+        current.lease_request_count == initial.lease_request_count) {
+      return progress;
+    }
+    // A tree that does not fit evicts its excess in each pass.
+    const uint64_t evicted_bytes = current.evicted_bytes - initial.evicted_bytes;
+    if (evicted_bytes > std::exchange(previous_evicted_bytes, evicted_bytes) / 10 * 9) {
+      break;
+    }
+  }
+  return make_error(std::errc::no_space_on_device,
+                    "the metadata of {:?} does not stay in the cache; name a smaller tree, or "
+                    "mount with a larger -o memory_limit",
+                    options.path.string());
 }
 
 }  // namespace epochfs::mount

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/metrics.h"
+#include "disk_cache/segment_files.h"
 
 namespace epochfs::shared_cache {
 namespace {
@@ -29,6 +30,9 @@ Result<disk_cache::RecordKey> make_record_key(proto::KeySpace key_space, std::st
 CacheService::CacheService(Runtime& runtime, const CacheServiceOptions& options)
     : runtime_(runtime), peer_role_(options.peer_role) {
   if (!options.disk.is_enabled()) {
+    if (!options.disk.path.empty()) {
+      disk_cache::SegmentFiles(options.disk.path).remove_all_segments();
+    }
     return;
   }
   const auto cache = std::make_shared<Result<std::unique_ptr<disk_cache::DiskCache>>>();

@@ -66,11 +66,12 @@ void FileSystemCheck::start_round() {
   shards_.clear();
   running_shard_count_ = static_cast<size_t>(cluster_map_.shards_size());
   for (ShardId shard_id = 0; shard_id < running_shard_count_; ++shard_id) {
-    shards_.push_back(std::make_unique<ShardCheck>(runtime_, cluster_map_, shard_id, [this] {
-      if (--running_shard_count_ == 0) {
-        finish_round();
-      }
-    }));
+    shards_.push_back(
+        std::make_unique<ShardCheck>(runtime_, cluster_map_, shard_id, suspect_buckets_, [this] {
+          if (--running_shard_count_ == 0) {
+            finish_round();
+          }
+        }));
   }
 }
 
@@ -107,6 +108,17 @@ void FileSystemCheck::finish_round() {
       return;
     }
     shard->collect_pending_ids(pending_ids);
+  }
+  if (suspect_buckets_.none()) {
+    LinkSummary summary;
+    for (const auto& shard : shards_) {
+      summary.merge_summary(shard->take_link_summary());
+    }
+    suspect_buckets_ = summary.find_suspect_buckets();
+    if (suspect_buckets_.any()) {
+      timer_.start_once(Duration::zero(), [this] { start_round(); });
+      return;
+    }
   }
   const std::set<std::string> unfiltered_defects = find_remote_link_defects(links);
   const auto is_pending = [&](const proto::RemoteLink& link) {

@@ -37,6 +37,7 @@ class FileSystemCheck {
   std::function<void(Result<CheckReport>)> on_done_;
   std::vector<std::unique_ptr<ShardCheck>> shards_;
   size_t running_shard_count_ = 0;
+  LinkBucketSet suspect_buckets_;  // Empty until a preliminary round has selected them.
   int round_count_ = 0;
   std::map<std::string, Suspicion> suspicions_;  // By the defect without its version.
   Timer timer_;

@@ -20,10 +20,11 @@ constexpr int kMaxAttemptCount = 3;
 }  // namespace
 
 ShardCheck::ShardCheck(Runtime& runtime, const proto::ClusterMap& cluster_map, ShardId shard_id,
-                       Task on_done)
+                       const LinkBucketSet& link_buckets, Task on_done)
     : runtime_(runtime),
       cluster_map_(cluster_map),
       link_options_(make_link_options(cluster_map, shard_id)),
+      link_buckets_(link_buckets),
       on_done_(std::move(on_done)),
       timer_(runtime) {
   timer_.start_periodic(kPollInterval, [this] { abandon_unreachable_servers(); });
@@ -73,7 +74,7 @@ void ShardCheck::send_request(Replica& replica, bool includes_records) {
   proto::ReplicaCheckRequest& request = *message.mutable_replica_check_request();
   request.set_check_id(check_id_);
   request.set_includes_records(includes_records);
-  request.set_first_link_index(findings_ ? static_cast<uint64_t>(findings_->links_size()) : 0);
+  request.set_first_link_index(findings_ ? received_link_count_ : 0);
   replica.link->send_request(std::move(message), Channel::kControl,
                              [this, &replica, includes_records](proto::Message reply) {
                                receive_reply(replica, includes_records, std::move(reply));
@@ -87,16 +88,30 @@ void ShardCheck::receive_reply(Replica& replica, bool includes_records, proto::M
   } else {
     proto::ReplicaCheckReply& findings = *reply.mutable_replica_check_reply();
     replica.digest = findings.digest();
-    if (includes_records && findings_) {
-      findings_->mutable_links()->MergeFrom(findings.links());
-    } else if (includes_records) {
-      findings_ = std::move(findings);
+    if (includes_records) {
+      add_findings(std::move(findings));
     }
-    if (includes_records && std::cmp_less(findings_->links_size(), findings_->link_count())) {
+    if (includes_records && received_link_count_ < findings_->link_count()) {
       send_request(replica, true);
     }
   }
   continue_check();
+}
+
+void ShardCheck::add_findings(proto::ReplicaCheckReply findings) {
+  const auto links = std::exchange(*findings.mutable_links(), {});
+  if (!findings_) {
+    findings_ = std::move(findings);
+    link_summary_ = {};
+    received_link_count_ = 0;
+  }
+  for (const proto::RemoteLink& link : links) {
+    ++received_link_count_;
+    link_summary_.add_link(link);
+    if (link_buckets_[get_link_bucket_index(link.child_id())]) {
+      *findings_->add_links() = link;
+    }
+  }
 }
 
 void ShardCheck::abandon_unreachable_servers() {
@@ -120,7 +135,7 @@ void ShardCheck::continue_check() {
       })) {
     return;
   }
-  if (findings_ && std::cmp_less(findings_->links_size(), findings_->link_count())) {
+  if (findings_ && received_link_count_ < findings_->link_count()) {
     findings_.reset();
   }
   const auto substitute = std::ranges::find_if(

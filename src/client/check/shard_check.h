@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/check/check_report.h"
+#include "client/check/link_summary.h"
 #include "client/link/shard_link.h"
 #include "runtime/timer.h"
 
@@ -15,9 +16,9 @@ namespace epochfs::client {
 // Has one replica of a shard check its records, and compares the digests of all replicas.
 class ShardCheck {
  public:
-  // `on_done` runs once, as a task.
+  // `on_done` runs once, as a task. Only the links in `link_buckets` are kept.
   ShardCheck(Runtime& runtime, const proto::ClusterMap& cluster_map, ShardId shard_id,
-             Task on_done);
+             const LinkBucketSet& link_buckets, Task on_done);
 
   // The given map, or the leader's if that is newer.
   [[nodiscard]] const proto::ClusterMap& get_cluster_map() const { return cluster_map_; }
@@ -27,6 +28,8 @@ class ShardCheck {
   // Adds the objects on other shards whose committed changes may not be applied yet. Call it after
   // collect_findings has succeeded.
   void collect_pending_ids(std::set<InodeId>& inode_ids) const;
+  // Of all links of the shard.
+  [[nodiscard]] LinkSummary take_link_summary() { return std::move(link_summary_); }
 
  private:
   struct Replica {
@@ -41,18 +44,22 @@ class ShardCheck {
   void request_digests(const proto::ReplicaCheckReply& start_reply);
   void send_request(Replica& replica, bool includes_records);
   void receive_reply(Replica& replica, bool includes_records, proto::Message reply);
+  void add_findings(proto::ReplicaCheckReply findings);
   void abandon_unreachable_servers();
   void continue_check();
 
   Runtime& runtime_;
   proto::ClusterMap cluster_map_;
   ShardLinkOptions link_options_;
+  LinkBucketSet link_buckets_;
   uint64_t check_id_ = 0;
   int attempt_count_ = 0;
   Task on_done_;
   Replica leader_;
   std::vector<Replica> replicas_;
   std::optional<proto::ReplicaCheckReply> findings_;
+  LinkSummary link_summary_;
+  uint64_t received_link_count_ = 0;
   Timer timer_;
 };
 

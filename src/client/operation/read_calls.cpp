@@ -288,6 +288,8 @@ Result<CacheCapacity> OperationAttempt::prefetch_data(std::span<const DataRange>
   ASSIGN_OR_RETURN(LeaseCheck check, begin_read());
   CacheCapacity capacity = get_cache_capacity(session_->context);
   capacity.loss_count = session_->fetcher.get_disk_loss_count();
+  capacity.evicted_bytes = session_->memory.get_evicted_bytes();
+  capacity.lease_request_count = session_->context.counters.lease_request_count;
   if (state_.block_round_count == 0 && !ranges.empty()) {
     RETURN_IF_ERROR(check_prefetch_size(ranges, capacity.prefetch_bytes));
     if (session_->fetcher.get_unused_budget_bytes() == 0) {
