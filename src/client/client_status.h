@@ -32,7 +32,7 @@ struct CacheCapacity {
   uint64_t prefetch_bytes = 0;  // The limit on prefetched data in flight.
   uint64_t retained_bytes = 0;  // The part of `data_bytes` that an eviction leaves.
   uint64_t loss_count = 0;      // See DiskCache::get_loss_count.
-  uint64_t evicted_bytes = 0;  // Of metadata.
+  uint64_t evicted_bytes = 0;   // Of metadata.
   uint64_t lease_request_count = 0;
 };
 
