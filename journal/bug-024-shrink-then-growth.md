@@ -22,6 +22,14 @@ write or a fill beyond the smaller size fails with `EIO`.
 A daemon without root now applies the smaller size itself; see [bug
 264](bug-264-unprivileged-read-past-end.md).
 
+If no refresh could reach the file within 1 s, the caller applied that size, and truncated the pages unobserved. Now no
+caller gets the smaller size of an open file. A lookup or `stat` gets a reply that the kernel ignores. Any other call waits
+for ten attempts, and then fails with `ESTALE`. The fix of [bug 535](bug-535-temporary-name-blocks-root.md) makes those
+attempts independent of the root's lock.
+
+A write that has locked no page yet takes the refresh for stalled only if another request of the file is held. Seed 7104143
+gave `EIO` because the refresh slept briefly at the end of the probe.
+
 A recall restarts up to eight times for a fill on which a local truncation sleeps. With four, seed
 6000000621 gave `EIO`.
 
@@ -29,15 +37,16 @@ A recall restarts up to eight times for a fill on which a local truncation sleep
 
 The seeds of `kernel_model_test` pass. Two directed tests in `page_cache_race_test.cpp` mark the error as
 an expected failure. No script shows the loss on a real kernel.
+`EventOrder.NoReaderReceivesTheSmallerSizeOfAnUnreachableFile` covers the refusal.
 
 ## Cost
 
-A rare `EIO` or `SIGBUS` instead of a silent loss.
+A rare `EIO` or `SIGBUS` instead of a silent loss. If the daemon can reach neither a mount point nor the caller's
+descriptors, as after `umount -l`, I/O on a file that another mount has shrunk fails with `ESTALE` until its last `close`.
 
 ## What remains
 
 That error. `truncate_inode_pages_range` sleeps on the page and clears it after the reply, so only a
-failed fill keeps it from being used. If the root directory of an unprivileged mount stays locked for 1 s,
-a caller still truncates the pages unobserved, so the model keeps `check.excluded_discard`.
+failed fill keeps it from being used. No case of a silent loss is known.
 
 One of 3,000 seeds of the resize workload gave that `EIO`.

@@ -1,6 +1,6 @@
 # Bug 264: an unprivileged mount reads zeros past the end
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -15,7 +15,7 @@ reader's reply.
 
 ## Fix
 
-The daemon looks up a temporary name in the root directory, which it answers with that inode for its own
+The daemon looks up a temporary name in a private directory, which it answers with that inode for its own
 threads only. That gives it a descriptor of any open file.
 
 ## Tests
@@ -27,7 +27,4 @@ which was an expected failure.
 
 Two lookups per such truncation.
 
-## What remains
-
-The lookup gives up after 1 s if the root directory stays locked; see [bug
-24](bug-024-shrink-then-growth.md).
+If that lookup fails, the call waits and then fails; see [bug 24](bug-024-shrink-then-growth.md).

@@ -1,6 +1,6 @@
 # Bug 535: a temporary name blocks the root of a mount without root
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -16,8 +16,18 @@ A lookup holds the root's lock, and waits for a refresh whose temporary name nee
 
 ## Fix
 
-None tried. The fix of bug 264 stays, because it prevents wrong data.
+The temporary names of files are now in a private directory, which no caller locks. Its dentry never times out, so only its
+first lookup, and the first after an eviction, needs the root's lock. If that blocks for 1 s, each waiting lookup is answered
+with attributes that the kernel ignores, and a `link` or creating `open` restarts. Before, only the thread that had started
+the refresh was released, and each further resize took that back.
+
+The daemon cannot keep a descriptor of that directory, which would make `umount` fail.
 
 ## Tests
 
-None in the suite: the tester's script leaves processes that cannot be killed.
+`tests/reproducers/mount/temporary_name_blocks_root.py`: neither the renames nor the links ended within 60 s before. The
+script now passes in 14 s.
+
+## Cost
+
+One dentry and one inode in the kernel.

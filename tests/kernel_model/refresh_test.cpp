@@ -20,11 +20,12 @@ class RecordingKernel final : public Kernel {
   struct Refresh {
     KernelAttributes expected;
     AttributeCallback on_done;
+    Task on_returned;
   };
 
   void refresh_attributes(InodeId, pid_t, const KernelAttributes& expected,
-                          AttributeCallback on_done, Task) override {
-    refreshes.push_back({expected, std::move(on_done)});
+                          AttributeCallback on_done, Task on_returned) override {
+    refreshes.push_back({expected, std::move(on_done), std::move(on_returned)});
   }
   void raise_size(InodeId, uint64_t, Task) override {}
   void invalidate_inode(InodeId) override {}
@@ -158,6 +159,29 @@ TEST_F(EventOrder, AFillAfterATruncationWaitsForTheNewSizeWhileAnEarlierRefreshH
   EXPECT_EQ(kernel_.refreshes.back().expected.size_bytes, 0);
   answer_refresh();
   EXPECT_EQ(writer_.run_attempt(read_page), "");
+}
+
+// The caller would truncate the pages at an unknown time, possibly after the next extension.
+TEST_F(EventOrder, NoReaderReceivesTheSmallerSizeOfAnUnreachableFile) {
+  const auto send_getattr = [&](Request& request) {
+    return writer_.run_attempt([&](client::Operation& operation) {
+      return coherence_.get_attributes(request, operation, file_id_, /*has_file_handle=*/true);
+    });
+  };
+  coherence_.get_inodes().find_inode(file_id_)->reported.size_bytes = 4 * kKiB;
+  coherence_.open_file(kCallerThreadId, file_id_, O_RDWR);
+  const RequestPointer request = start_request(kCallerThreadId);
+  Result<AttributeReply> reply = send_getattr(*request);
+  size_t refresh_index = 0;
+  while (refresh_index < kernel_.refreshes.size()) {
+    ASSERT_LT(refresh_index, 100);
+    const RecordingKernel::Refresh refresh = kernel_.refreshes[refresh_index++];
+    refresh.on_done(std::nullopt);
+    refresh.on_returned();
+    cluster_.run_for(std::chrono::seconds(2));  // The lookup of a temporary name times out.
+    reply = send_getattr(*request);
+  }
+  EXPECT_THAT(reply, FailsWith(std::errc{ESTALE}));
 }
 
 }  // namespace

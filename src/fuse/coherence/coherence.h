@@ -27,6 +27,9 @@
 
 namespace epochfs::fuse {
 
+// Contains the temporary names of files; see temporary_names.cpp. No shard allocates this id.
+inline constexpr InodeId kPrivateDirectoryId = make_id(0, uint64_t{1} << 46U);
+
 struct CoherenceOptions {
   uint64_t max_name_count = UINT64_MAX;  // See InodeTable.
   uint64_t page_bytes = 4 * kKiB;
@@ -164,7 +167,7 @@ class Coherence final : public client::UpperCache {
   Result<EntryReply> look_up_inode(Request& request, client::Operation& operation,
                                    InodeId inode_id);
   // Returns nothing unless `name` is a temporary name; see temporary_names.cpp. Otherwise the reply
-  // must name the resulting regular file, or be absent for 0, and have no timeout.
+  // must name the resulting inode, or be absent for 0. Only kPrivateDirectoryId gets a timeout.
   std::optional<InodeId> look_up_temporary_name(const Request& request, std::string_view name);
   // Returns the reply to a request that has created or linked `child`.
   EntryReply make_entry(const Request& request, InodeId parent_id, std::string_view name,
@@ -455,6 +458,9 @@ class Coherence final : public client::UpperCache {
   Result<void> open_unreachable_inode(Request& request, InodeId inode_id);
   Result<void> confirm_attributes(Request& request, const client::InodeView& view,
                                   bool has_file_handle = false);
+  [[nodiscard]] bool needs_shrink(const KernelInode& inode) const;
+  Result<bool> withhold_smaller_size(Request& request, const client::InodeView& view,
+                                     bool has_file_handle);
   [[nodiscard]] bool is_shrink_blocked(InodeId inode_id);
   void raise_size(InodeId inode_id, uint64_t size_bytes, const Task& on_done);
   [[nodiscard]] bool is_raising_size(InodeId inode_id);

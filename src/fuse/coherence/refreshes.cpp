@@ -23,6 +23,8 @@ namespace {
 // reason. Every runnable thread runs between two of them.
 constexpr uint8_t kMaxIgnoredRefreshCount = 3;
 constexpr uint8_t kRefreshImpossible = UINT8_MAX;
+// A request fails after this many refreshes that could not reach a shrunk file.
+constexpr uint8_t kMaxFailedShrinkCount = 10;
 constexpr Duration kPathTimeout = std::chrono::seconds(1);
 
 }  // namespace
@@ -111,6 +113,12 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
       is_size_in_use(inode_id)) {
     request.ignored_refresh_count = 0;
   }
+  if (needs_shrink(*inode)) {
+    ASSIGN_OR_RETURN(const bool is_withheld, withhold_smaller_size(request, view, has_file_handle));
+    if (is_withheld) {
+      return {};
+    }
+  }
   if (is_fill && request.ignored_refresh_count >= kMaxIgnoredRefreshCount) {
     // The kernel would pad the reply with zeros up to its own size.
     if (request.ignored_refresh_count != kRefreshImpossible &&
@@ -131,14 +139,6 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
         raise_size(inode_id, inode->reported.size_bytes, [] {});
       }
       return postpone_request(request, activities_.at(inode_id).waiters);
-    }
-    // A lookup or a stat needs no copy of the size, so the kernel may ignore its reply.
-    if (request.kind == RequestKind::kOther && !has_file_handle &&
-        inode->are_permissions_confirmed && !replies_.contains(inode->last_thread_id) &&
-        inode->has_shrunk && may_be_open(*inode)) {
-      PROBE("fuse.smaller_size_withheld");
-      invalidate_attributes(inode_id);
-      return {};
     }
     // The caller will truncate the pages itself, unless the refresh for a held fill does.
     if (inode->has_shrunk && has_held_request(inode_id, [&](const Request& other) {
@@ -172,6 +172,45 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
   }
   request.follows_refresh = true;
   return postpone_request(request, activities_.at(inode_id).refresh_waiters);
+}
+
+bool Coherence::needs_shrink(const KernelInode& inode) const {
+  return may_be_open(inode) && inode.has_shrunk && !inode.is_size_confirmed;
+}
+
+// The daemon cannot observe when a caller has truncated the pages, so only a refresh may apply the
+// smaller size of an open file. Returns whether `request` can be answered without that.
+Result<bool> Coherence::withhold_smaller_size(Request& request, const client::InodeView& view,
+                                              bool has_file_handle) {
+  const KernelInode& inode = *inodes_.find_inode(view.inode_id);
+  if (request.ignored_refresh_count == kRefreshImpossible) {
+    request.ignored_refresh_count = 0;
+  }
+  if (request.failed_shrink_count == 0) {
+    return false;
+  }
+  if (request.kind == RequestKind::kPageFill && request.range.end <= view.get_size_bytes()) {
+    return true;
+  }
+  // A lookup or a stat needs no copy of the size, so the kernel may ignore its reply.
+  if (request.kind == RequestKind::kOther && !has_file_handle && request.file_id == 0 &&
+      inode.are_permissions_confirmed && !replies_.contains(inode.last_thread_id)) {
+    PROBE("fuse.smaller_size_withheld");
+    invalidate_attributes(view.inode_id);
+    return true;
+  }
+  if (!options_.has_open_requests) {  // No store exists, and the file may be closed.
+    request.ignored_refresh_count = kRefreshImpossible;
+    return false;
+  }
+  // The restart of a LINK or CREATE releases the lock of its directory.
+  const bool adds_entry = request.kind == RequestKind::kMutation && !request.holds_inode_lock;
+  if (!adds_entry && request.failed_shrink_count < kMaxFailedShrinkCount) {
+    return false;
+  }
+  PROBE("fuse.shrink_impossible");
+  return make_error(std::errc{ESTALE}, "no refresh can reach the shrunk inode_id={}",
+                    view.inode_id);
 }
 
 // The kernel would ignore the smaller size, or truncate the pages that a WRITE has filled.
@@ -290,7 +329,13 @@ void Coherence::finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notif
       if (request->thread_id == thread_id) {
         request->ignored_refresh_count = kRefreshImpossible;
       }
+      if (needs_shrink(*inode) && request->failed_shrink_count < kMaxFailedShrinkCount) {
+        ++request->failed_shrink_count;
+      }
     }
+    std::ranges::stable_partition(activity.refresh_waiters, [=](const RequestPointer& request) {
+      return request->thread_id != thread_id;
+    });
     // The kernel may search the directory by an old mode, so each name must be checked by a LOOKUP.
     if (inode->is_directory && !inode->are_permissions_confirmed) {
       fence_directory(inode_id);

@@ -94,10 +94,11 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   bool has_unknown_call = false;  // At that fence.
   bool needs_current_status = false;
   uint8_t ignored_refresh_count = 0;
-  bool has_raised_size = false;  // After its refresh was impossible.
-  bool follows_refresh = false;  // The kernel may then ignore the attributes in its reply.
-  uint16_t idle_poll_count = 0;  // See follow_resize.
-  bool blocks_resize = false;    // It no longer waits for a resize, which is stalled.
+  uint8_t failed_shrink_count = 0;  // See withhold_smaller_size.
+  bool has_raised_size = false;     // After its refresh was impossible.
+  bool follows_refresh = false;     // The kernel may then ignore the attributes in its reply.
+  uint16_t idle_poll_count = 0;     // See follow_resize.
+  bool blocks_resize = false;       // It no longer waits for a resize, which is stalled.
   bool is_loading = false;     // This fill or WRITE waits for data, space or memory, but no lease.
   bool follows_punch = false;  // See fill_during_punch.
   bool waits_for_client = false;   // This fill waits for data, space or a lease.

@@ -1,9 +1,10 @@
 // Temporary names, by which a daemon without root reaches an open file.
 //
 // A refresh needs a descriptor of the inode. Only root can open a file handle, the descriptors of a
-// caller may be unreadable, and the file may have no name. So the daemon looks up a name in the
-// root directory that it answers only for its own threads, and that the kernel takes for a hard
-// link.
+// caller may be unreadable, and the file may have no name. So the daemon looks up a name that it
+// answers only for its own threads, and that the kernel takes for a hard link. That needs the lock
+// of the parent, so the name is in a private directory. The dentry of that directory never times
+// out, so only its first lookup, and the first after an eviction, needs the lock of the root.
 
 #include <fmt/core.h>
 
@@ -12,13 +13,20 @@
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
+#include "model/limits.h"
 
 namespace epochfs::fuse {
 namespace {
 
 constexpr std::string_view kTemporaryNamePrefix = ".epochfs-refresh-\n";
-// The lookup waits for the lock of the root directory, whose holder may wait for the refresh.
+// The lookup can wait for the lock of the root directory, whose holder may wait for the refresh.
 constexpr Duration kLookupTimeout = std::chrono::seconds(1);
+
+// No entry can have this name, because it is too long.
+const std::string& get_private_directory_name() {
+  static const std::string kName = fmt::format("{:-<{}}", kTemporaryNamePrefix, kMaxNameBytes + 1);
+  return kName;
+}
 
 }  // namespace
 
@@ -39,9 +47,9 @@ void Coherence::refresh_attributes(InodeId inode_id, pid_t thread_id,
       [=, this](const std::optional<KernelAttributes>& attributes) {
         // Only a regular file has a size or an OPEN. A notification suffices for a larger size.
         const KernelInode* inode = inodes_.find_inode(inode_id);
-        *is_repeated = !attributes && inode != nullptr &&
-                       ((may_be_open(*inode) && inode->has_shrunk && !inode->is_size_confirmed) ||
-                        (inode->open_count != 0 && !inode->are_permissions_confirmed));
+        *is_repeated =
+            !attributes && inode != nullptr &&
+            (needs_shrink(*inode) || (inode->open_count != 0 && !inode->are_permissions_confirmed));
         if (*is_repeated) {
           open_temporary_name(inode_id, repeat_refresh);
         } else {
@@ -72,10 +80,11 @@ void Coherence::open_temporary_name(InodeId inode_id,
   };
   runtime_.start_timer(kLookupTimeout, lifetime_.guard_callback([=] { finish_open([] {}); }));
   ++own_call_count_;
-  kernel_.look_up_path(name, [this, name, finish_open](InodeId, const Task& close_path) {
+  const std::string path = get_private_directory_name() + '/' + name;
+  kernel_.look_up_path(path, [this, path, finish_open](InodeId, const Task& close_path) {
     finish_open(close_path);
     // This revalidation fails, so that the dentry does not keep the inode in the kernel.
-    kernel_.look_up_path(name, [this](InodeId, const Task& close_absent_path) {
+    kernel_.look_up_path(path, [this](InodeId, const Task& close_absent_path) {
       --own_call_count_;
       close_absent_path();
     });
@@ -86,6 +95,9 @@ std::optional<InodeId> Coherence::look_up_temporary_name(const Request& request,
                                                          std::string_view name) {
   if (!name.starts_with(kTemporaryNamePrefix) || !is_own_request(request)) {
     return std::nullopt;
+  }
+  if (name == get_private_directory_name()) {
+    return kPrivateDirectoryId;
   }
   const auto entry = temporary_names_.find(std::string(name));
   if (entry == temporary_names_.end() || inodes_.find_inode(entry->second) == nullptr) {

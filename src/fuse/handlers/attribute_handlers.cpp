@@ -33,6 +33,11 @@ void reply_with_attributes(const FuseRequest& request, const AttributeReply& rep
 }
 
 void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {
+  if (inode_id == kPrivateDirectoryId) {
+    const struct stat attributes = make_private_directory_attributes();
+    fuse_reply_attr(handle, &attributes, kPrivateDirectoryTimeoutSeconds);
+    return;
+  }
   FuseAdapter& adapter = get_adapter(handle);
   adapter.run_request(
       handle,

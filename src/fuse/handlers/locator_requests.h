@@ -1,5 +1,8 @@
 #pragma once
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include "fuse/handlers/handlers.h"
 
 namespace epochfs::fuse {
@@ -14,6 +17,20 @@ namespace epochfs::fuse {
              .get_locator()
              .is_opening_mount(request.thread_id) &&
          !operation.peek_attributes(directory_id);
+}
+
+// The timeout of the dentry and the attributes of kPrivateDirectoryId.
+inline constexpr double kPrivateDirectoryTimeoutSeconds = 1e6;
+
+// Without group bits in the mode, the kernel requests no ACL.
+[[nodiscard]] inline struct stat make_private_directory_attributes() {
+  struct stat attributes{};
+  attributes.st_ino = kPrivateDirectoryId;
+  attributes.st_mode = S_IFDIR | S_IXUSR | S_IXOTH;
+  attributes.st_nlink = 1;
+  attributes.st_uid = geteuid();
+  attributes.st_gid = getegid();
+  return attributes;
 }
 
 }  // namespace epochfs::fuse

@@ -200,9 +200,14 @@ Result<void> reply_to_temporary_name(const FuseRequest& request, InodeId inode_i
   }
   FuseAdapter& adapter = get_adapter(request.handle);
   fuse_entry_param entry{.ino = adapter.get_channel().get_node_id(inode_id)};
-  entry.attr.st_ino = inode_id;
-  entry.attr.st_mode =
-      adapter.get_coherence().get_inodes().find_inode(inode_id)->is_directory ? S_IFDIR : S_IFREG;
+  if (inode_id == kPrivateDirectoryId) {
+    entry.attr = make_private_directory_attributes();
+    entry.attr_timeout = entry.entry_timeout = kPrivateDirectoryTimeoutSeconds;
+  } else {
+    entry.attr.st_ino = inode_id;
+    entry.attr.st_mode =
+        adapter.get_coherence().get_inodes().find_inode(inode_id)->is_directory ? S_IFDIR : S_IFREG;
+  }
   fuse_reply_entry(request.handle, &entry);
   return {};
 }
