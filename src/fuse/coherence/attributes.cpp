@@ -203,9 +203,12 @@ Result<client::InodeView> Coherence::set_attributes(Request& request, client::Op
   request.is_written = true;
   if (KernelInode* inode = inodes_.find_inode(inode_id)) {
     ++inode->change_count;
-    inode->reported = make_kernel_attributes(view);  // The kernel never ignores this reply.
+    const KernelAttributes attributes = make_kernel_attributes(view);
+    if (!inode->are_permissions_confirmed || !inode->reported.has_same_permissions(attributes)) {
+      inode->access_sequence = last_sequence_;
+    }
+    inode->reported = attributes;  // The kernel never ignores this reply.
     inode->min_size_bytes = std::min(inode->min_size_bytes, inode->reported.size_bytes);
-    inode->access_sequence = last_sequence_;
   }
   return view;
 }
