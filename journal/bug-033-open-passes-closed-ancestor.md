@@ -23,7 +23,8 @@ which also gives the right answer for a working directory beneath the closed anc
 after the mount has twice had no waiting request, at least 10 s apart.
 
 A `stat` restarts if its path argument is not empty. A request of a caller that `/proc` hides restarts if it
-is a truncation, or if its object is not open and that caller was waiting during the recall. The kernel does
+is a truncation, or if that caller was waiting during the recall and its user has not opened the object. A hidden user 0
+restarts only if it needed no capability for the ancestor during that wait, so one closing restarts a real root once. The kernel does
 not restart `bind` or the last lookup of `mkdir`, so their path argument decides.
 
 ## Failed attempts
@@ -37,18 +38,21 @@ and missed some requests (bugs [315](bug-315-read-passes-closed-ancestor.md) and
 `tests/reproducers/permissions/waiting_open_passes_closed_ancestor.py` reads the secret in 0 of 20
 rounds. `tests/cluster/test_waiting_calls.py` adds `stat`, a listing, `mkdir` and a move of the
 ancestor, which fail on 0.2.0, and calls from beneath the ancestor. Its six cases for a known name,
-`bind`, a later name and hidden callers failed with the first version, and pass now.
+`bind`, a later name and hidden callers failed with the first version, and pass now. So do those for a file that another user has open, and
+for user 0 without capabilities.
 
 ## Cost
 
 After such a recall, an unprivileged caller needs the lease on that ancestor once, even for a
-relative path. A build pays one test of an empty table per request otherwise.
+relative path. A build pays one test of an empty table per request otherwise, and one map entry per open file.
+
+A hidden `fstat` that waits during the closing fails with `ESTALE` if another user has opened its descriptor, or if the mount
+has no OPEN requests. Its request equals that of a `stat`.
 
 ## Limits
 
-A hidden caller's GETATTR, SETATTR or request for extended attributes is not checked while its object is open
-on that mount. The request equals that of `fstat`, `fchmod` or `fgetxattr`, which must succeed and which the
-kernel does not restart. Those of a hidden user 0 are never checked, because a real root would get
-`ESTALE` from a second closing. Threads of one user outside the daemon's PID namespace also share one check, because
-all have the thread id 0. Both need a walk that has passed the ancestor before the `chmod`, as the same race
-on ext4 does. `test_a_hidden_stat_of_an_open_file_shows_no_later_size` is an expected failure.
+Threads of one user outside the daemon's PID namespace share one check, because all have the thread id 0, and a hidden
+caller that has no request waiting at the recall is not checked. Both need a thread that the kernel preempts in its path
+walk from before the `chmod` until after the next change, as the same race on ext4 does. No test can hold a thread there.
+
+A user who has the object open can see or change its attributes through that descriptor, so its requests are not checked.

@@ -56,11 +56,6 @@ bool Coherence::may_be_open(const KernelInode& inode) const {
   return options_.has_open_requests ? inode.open_count != 0 : !inode.is_directory;
 }
 
-bool Coherence::may_have_descriptor(InodeId inode_id) {
-  return !options_.has_open_requests || is_file_open(inode_id) ||
-         inodes_.is_directory_open(inode_id);
-}
-
 void Coherence::start_request(Request& request) {
   request.arrival_sequence = ++last_sequence_;
   replies_.erase(request.thread_id);  // The thread has applied its previous reply.

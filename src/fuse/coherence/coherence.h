@@ -99,8 +99,6 @@ class Coherence final : public client::UpperCache {
   Result<SystemCall> read_system_call(Request& request);
   // Postpones `request` until the path arguments of its `call` are read. Omits unreadable ones.
   Result<std::vector<std::string>> read_paths(Request& request, const SystemCall& call);
-  // Whether the inode may be open, other than with O_PATH.
-  [[nodiscard]] bool may_have_descriptor(InodeId inode_id);
   // Whether `request` comes from an effect of this object.
   [[nodiscard]] bool is_own_request(const Request& request) const {
     return own_call_count_ != 0 && kernel_.is_own_thread(request.thread_id);

@@ -49,14 +49,17 @@ void RecalledAncestors::record_acl(InodeId directory_id, const proto::Access& ac
 void RecalledAncestors::add_directory(InodeId directory_id, InodeId parent_id,
                                       const KernelAttributes& attributes, uint64_t sequence) {
   const auto acl = acl_values_.find(directory_id);
-  const FormerState state{parent_id, attributes, acl == acl_values_.end() ? "" : acl->second};
+  const FormerState state{parent_id, attributes, acl == acl_values_.end() ? "" : acl->second,
+                          sequence};
   Directory& directory = directories_[directory_id];
   directory.checks.clear();
   directory.recall_sequence = sequence;
   directory.precedes_sweep = false;
-  if (std::ranges::count(directory.former_states, state) == 0) {
-    directory.former_states.push_back(state);
-  }
+  std::erase_if(directory.former_states, [&](const FormerState& other) {
+    return other.parent_id == parent_id && other.attributes == attributes &&
+           other.acl_value == state.acl_value;
+  });
+  directory.former_states.push_back(state);
 }
 
 std::vector<RecalledAncestors::FormerState> RecalledAncestors::list_former_states(
@@ -82,16 +85,27 @@ bool RecalledAncestors::record_request(InodeId directory_id, CallerId caller_id,
   }
   Directory& directory = entry->second;
   if (arrival_sequence <= directory.recall_sequence) {
-    directory.waiting_caller_ids.insert(caller_id);
+    uint64_t& sequence =
+        directory.wait_sequences.try_emplace(caller_id, arrival_sequence).first->second;
+    sequence = std::min(sequence, arrival_sequence);
   }
   const auto check = directory.checks.find(caller_id);
   return check == directory.checks.end() || arrival_sequence <= check->second.sequence;
 }
 
 bool RecalledAncestors::has_waited(InodeId directory_id, CallerId caller_id) const {
-  const auto directory = directories_.find(directory_id);
-  return directory != directories_.end() &&
-         directory->second.waiting_caller_ids.contains(caller_id);
+  return !list_states_during_wait(directory_id, caller_id).empty();
+}
+
+std::vector<RecalledAncestors::FormerState> RecalledAncestors::list_states_during_wait(
+    InodeId directory_id, CallerId caller_id) const {
+  std::vector<FormerState> states = list_former_states(directory_id);
+  std::erase_if(states, [&](const FormerState& state) {
+    const auto& sequences = directories_.at(directory_id).wait_sequences;
+    const auto wait = sequences.find(caller_id);
+    return wait == sequences.end() || state.recall_sequence < wait->second;
+  });
+  return states;
 }
 
 void RecalledAncestors::record_check(InodeId directory_id, CallerId caller_id, uint64_t sequence) {
@@ -99,7 +113,7 @@ void RecalledAncestors::record_check(InodeId directory_id, CallerId caller_id, u
   if (directory == directories_.end()) {
     return;
   }
-  directory->second.waiting_caller_ids.erase(caller_id);
+  directory->second.wait_sequences.erase(caller_id);
   if (directory->second.checks.insert_or_assign(caller_id, Check{sequence}).second &&
       ++check_count_ % kChecksPerSweep == 0) {
     for (auto& entry : directories_) {

@@ -32,9 +32,8 @@ class RecalledAncestors {
 
     InodeId parent_id = 0;  // 0 for the root.
     KernelAttributes attributes;
-    std::string acl_value;  // Empty without an access ACL.
-
-    friend bool operator==(const FormerState&, const FormerState&) = default;
+    std::string acl_value;         // Empty without an access ACL.
+    uint64_t recall_sequence = 0;  // Of the last recall of this state.
   };
 
   // A call that was restarted. It then trusts no dentry, so its lookups show its whole walk.
@@ -71,6 +70,9 @@ class RecalledAncestors {
                                     uint64_t arrival_sequence);
   // Whether a request of the caller, since its last check, was waiting during a recall.
   [[nodiscard]] bool has_waited(InodeId directory_id, CallerId caller_id) const;
+  // Returns the states that were recalled after the arrival of the first such request.
+  [[nodiscard]] std::vector<FormerState> list_states_during_wait(InodeId directory_id,
+                                                                 CallerId caller_id) const;
   // The requests of the caller that arrive after `sequence` need no check.
   void record_check(InodeId directory_id, CallerId caller_id, uint64_t sequence);
 
@@ -88,7 +90,7 @@ class RecalledAncestors {
   struct Directory {
     std::vector<FormerState> former_states;
     absl::flat_hash_map<CallerId, Check> checks;
-    absl::flat_hash_set<CallerId> waiting_caller_ids;
+    absl::flat_hash_map<CallerId, uint64_t> wait_sequences;  // See has_waited.
     uint64_t recall_sequence = 0;
     bool precedes_sweep = false;
   };

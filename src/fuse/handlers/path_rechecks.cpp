@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <functional>
 #include <vector>
 
 #include "base/probe.h"
@@ -108,11 +109,23 @@ bool has_waited_during_recall(const FuseRequest& request, const PassedAncestor& 
   return get_recalled_ancestors(request).has_waited(ancestor.ancestor_id, get_caller_id(request));
 }
 
+// Whether the caller needed no capability to search the ancestor at some time during its wait.
+bool was_searchable_during_wait(const FuseRequest& request, const PassedAncestor& ancestor) {
+  return std::ranges::any_of(
+      get_recalled_ancestors(request).list_states_during_wait(ancestor.ancestor_id,
+                                                              get_caller_id(request)),
+      [&](const RecalledAncestors::FormerState& former) {
+        return request.caller.check_access(former.make_access(), X_OK).has_value();
+      });
+}
+
 // Whether the kernel restarts the call of a request for `inode_id`.
 Result<bool> is_restartable(FuseRequest& request, InodeId inode_id,
                             const std::vector<PassedAncestor>& ancestors) {
-  // A real root passes each closed ancestor again, so a second one would fail its call.
-  if (request.caller.is_root() && !request.caller.is_inspectable()) {
+  // A real root passes the closed ancestor again, and must not restart twice for one closing.
+  if (request.caller.is_root() && !request.caller.is_inspectable() &&
+      std::ranges::none_of(ancestors,
+                           std::bind_front(was_searchable_during_wait, std::cref(request)))) {
     return false;
   }
   if (request.is_truncation) {
@@ -121,11 +134,13 @@ Result<bool> is_restartable(FuseRequest& request, InodeId inode_id,
   Coherence& coherence = get_coherence(request);
   ASSIGN_OR_RETURN(const SystemCall call, coherence.read_system_call(request));
   if (call.kind == SystemCallKind::kUnknown) {
-    // It may still be the fstat of an O_PATH descriptor, so the restart needs a race.
-    return !coherence.may_have_descriptor(inode_id) &&
-           std::ranges::any_of(ancestors, [&](const PassedAncestor& ancestor) {
-             return has_waited_during_recall(request, ancestor);
-           });
+    // With a descriptor, that user needs no path for this request. It may still come from an
+    // inherited one, so the restart needs a race.
+    return std::ranges::any_of(ancestors,
+                               std::bind_front(has_waited_during_recall, std::cref(request))) &&
+           !get_adapter(request.handle)
+                .get_handle_owners()
+                .has_handle(inode_id, request.caller.get_user_id());
   }
   if (call.is_stat) {  // An fstat can have the number of a stat.
     ASSIGN_OR_RETURN(const std::vector<std::string> paths, coherence.read_paths(request, call));
