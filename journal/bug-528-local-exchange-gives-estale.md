@@ -1,6 +1,6 @@
 # Bug 528: exchanges of watched directories on one mount fail with `ESTALE`
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -10,14 +10,24 @@ Four processes exchange directories that an idle mount has open, and some calls 
 
 ## Cause
 
-The fix of bug 70 has introduced it; the script passed before. The restart that reaches the program is not identified. That
-fix stays, because it replaces silent wrong paths.
+A rename that waits for its watchers expires the names of both parents. The daemon remembered the inode of each such name
+until it had held the directory's lock. If a queued rename got that lock first, the daemon compared with the inodes from
+before the first rename. It restarted the call for an outdated dentry, or gave it a placeholder that failed its permission
+check. Two of those used up the restart. The fix of bug 70 had introduced this.
 
-## Attempts
+## Fix
 
-A rename that waits for its watchers expires the names of both parents, which restarts other renames. With a fence that
-expired no name, 2 of 240 exchanges still failed in two of three runs, so that change was undone.
+A rename or removal ends the records of its names, because the kernel replaces those dentries before it releases the lock.
+
+## Failed attempts
+
+With a fence that expired no name, 2 of 240 exchanges still failed.
 
 ## Tests
 
-`tests/reproducers/mount/local_exchanges_give_estale.py` is an expected failure, and a race.
+`tests/reproducers/mount/local_exchanges_give_estale.py` passes. Its debug log had 20 restarts in 9 rounds before, and has
+none in 20 rounds now.
+
+## Cost
+
+Two lookups in a table that is normally empty, per rename.

@@ -289,6 +289,7 @@ class Coherence final : public client::UpperCache {
     InodeId parent_id = 0;
     std::string name;
     bool has_timeout = false;
+    bool is_replaced = false;  // A removal or rename on this mount has replaced that dentry.
     absl::flat_hash_set<pid_t> updated_thread_ids;  // They have looked the name up since.
     // The registers of each call that it has given a placeholder, by thread and directory.
     std::map<std::pair<pid_t, InodeId>, std::string> placeholder_lookups;
@@ -552,6 +553,7 @@ class Coherence final : public client::UpperCache {
                                           bool has_timeout = true);
   [[nodiscard]] std::vector<RecalledNames::iterator> find_recalled_names(
       InodeId parent_id, std::string_view name) const;
+  void record_replaced_dentry(InodeId parent_id, std::string_view name);
   void run_after_directory_lock(InodeId directory_id, std::vector<Task> tasks);
   Result<bool> needs_placeholder(Request& request, client::Operation& operation, InodeId parent_id,
                                  std::string_view name, const client::InodeView& child);

@@ -218,6 +218,7 @@ void Coherence::record_entry_change(const Request& request, InodeId directory_id
 
 void Coherence::record_removal(const Request& request, InodeId parent_id, std::string_view name) {
   record_entry_change(request, parent_id);
+  record_replaced_dentry(parent_id, name);
   const InodeId child_id = inodes_.remove_name(parent_id, name);
   unlinked_ids_[request.thread_id] = child_id;
   record_link_change(child_id);
@@ -227,6 +228,8 @@ void Coherence::record_removal(const Request& request, InodeId parent_id, std::s
 void Coherence::record_rename(const Request& request, InodeId source_parent_id,
                               std::string_view source_name, InodeId target_parent_id,
                               std::string_view target_name, bool is_exchange) {
+  record_replaced_dentry(source_parent_id, source_name);
+  record_replaced_dentry(target_parent_id, target_name);
   const auto [source_id, target_id] =
       inodes_.move_name(source_parent_id, source_name, target_parent_id, target_name, is_exchange);
   if (target_id != 0 && !is_exchange) {

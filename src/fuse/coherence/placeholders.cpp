@@ -42,11 +42,18 @@ std::vector<Coherence::RecalledNames::iterator> Coherence::find_recalled_names(
   std::vector<RecalledNames::iterator> entries;
   const auto [begin, end] = recalled_name_keys_.equal_range({parent_id, get_entry_position(name)});
   for (auto key = begin; key != end; ++key) {
-    if (key->second->second.name == name) {
+    if (key->second->second.name == name && !key->second->second.is_replaced) {
       entries.push_back(key->second);
     }
   }
   return entries;
+}
+
+// The kernel applies the reply before it releases the directory's lock.
+void Coherence::record_replaced_dentry(InodeId parent_id, std::string_view name) {
+  for (const RecalledNames::iterator recalled : find_recalled_names(parent_id, name)) {
+    recalled->second.is_replaced = true;
+  }
 }
 
 // At most one job waits for each directory, because its lock can stay held for long.
@@ -76,7 +83,7 @@ Result<bool> Coherence::needs_placeholder(Request& request, client::Operation& o
     RecalledName& other = entry->second;
     // During a rename, __d_unalias refuses to move a directory to another parent.
     const bool is_directory = child.access->type() == proto::FILE_TYPE_DIRECTORY;
-    if ((other.parent_id == parent_id ? other.name == name : is_directory) ||
+    if (other.is_replaced || (other.parent_id == parent_id ? other.name == name : is_directory) ||
         kernel_.is_own_thread(request.thread_id)) {
       continue;
     }
