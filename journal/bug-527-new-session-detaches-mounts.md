@@ -1,6 +1,6 @@
 # Bug 527: a new session detaches a mount beneath a rotated directory
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -15,12 +15,10 @@ The fix of bug 398 looked up a path through the new `current`, and that of bug 3
 
 ## Fix
 
-The daemon moves the outdated dentry of the highest affected name to a temporary name.
-
-## What remains
-
-A path with two such names can still lose the mounts beneath the lower one. No test shows this case.
+The daemon moves each outdated dentry on the path to a temporary name, from the top. The first version moved only one.
 
 ## Tests
 
 `tests/reproducers/mount/new_session_detaches_mounts_after_rotation.py` passes.
+`test_two_rotations_on_one_path_during_an_expiry_keep_the_mounts` passes too. It also did with the first version, because the
+update of the higher name normally ends first.

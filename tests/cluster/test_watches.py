@@ -11,6 +11,7 @@ import termios
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 import pytest
 from harness import TIMEOUT_SECONDS, is_daemon_stopped, wait_until
@@ -226,6 +227,94 @@ def test_an_exchange_of_directories_keeps_the_mounts_beneath_them(directories, t
         output = process.communicate(b"\n", timeout=TIMEOUT_SECONDS)[0]
     assert process.returncode == 0
     assert output.count(b"marker") == 2
+
+
+@contextmanager
+def mount_tmpfs(path):
+    """Yields a function that tells whether the mount, in a private namespace, still exists."""
+    script = "mount -t tmpfs test_watches output && echo && read line"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script], cwd=path, **pipes) as process:
+        assert process.stdout.readline() == b"\n"
+        yield lambda: "test_watches " in Path(f"/proc/{process.pid}/mounts").read_text()
+
+
+@needs_root
+@pytest.mark.parametrize("target", ["new", "parent/new"])
+@pytest.mark.parametrize(
+    ("call", "allowed_errors"),
+    [
+        (os.stat, {errno.ENOENT}),
+        (os.listdir, {errno.ENOENT}),
+        (lambda path: (path / "file").touch(), {errno.ENOENT}),
+        (os.rmdir, {errno.ENOENT, errno.ENOTEMPTY, errno.EINTR}),
+        (os.statvfs, {errno.ENOENT, errno.EINTR}),
+    ],
+    ids=["stat", "listdir", "touch", "rmdir", "statvfs"],
+)
+def test_a_use_of_the_old_name_during_a_rename_keeps_the_mounts(
+    directories, call, allowed_errors, target
+):
+    for name in ("old/output", "parent"):
+        (directories[0] / name).mkdir(parents=True)
+    with mount_tmpfs(directories[1] / "old") as is_mounted, ThreadPoolExecutor(1) as pool:
+        rename = pool.submit(os.rename, directories[0] / "old", directories[0] / target)
+        error_numbers = set()
+
+        def is_name_absent():
+            try:
+                call(directories[1] / "old")
+            except OSError as error:
+                error_numbers.add(error.errno)
+            return errno.ENOENT in error_numbers
+
+        while not is_name_absent() and not rename.done():
+            pass
+        rename.result(TIMEOUT_SECONDS)
+        wait_until(is_name_absent)
+        assert error_numbers <= allowed_errors
+        assert is_mounted()
+
+
+@needs_root
+@expect_bug(500, strict=False)
+def test_a_statvfs_of_the_old_name_is_not_interrupted(directories):
+    (directories[0] / "old/output").mkdir(parents=True)
+    with mount_tmpfs(directories[1] / "old"), ThreadPoolExecutor(1) as pool:
+        rename = pool.submit(os.rename, directories[0] / "old", directories[0] / "new")
+        with pytest.raises(OSError) as caught:
+            while not rename.done():
+                os.statvfs(directories[1] / "old")
+            os.statvfs(directories[1] / "old")
+    if caught.value.errno == errno.EINTR:
+        pytest.fail("statvfs failed with EINTR")
+    assert caught.value.errno == errno.ENOENT
+
+
+@needs_root
+def test_two_rotations_on_one_path_during_an_expiry_keep_the_mounts(start_cluster):
+    cluster = start_cluster(servers=1, shards=1, rtt="2ms", lease="4s")
+    mover, watcher = cluster.mounts
+    trees = "abcdefgh"
+    names = [
+        f"{tree}/{name}" for name in ("next/next", "current", "next/current") for tree in trees
+    ]
+    for name in names:
+        (mover / name / "output").mkdir(parents=True)
+    with ExitStack() as stack:
+        mount_checks = [stack.enter_context(mount_tmpfs(watcher / name)) for name in names]
+        descriptors = [
+            stack.enter_context(open_descriptor(watcher / tree / "next/next", os.O_PATH))
+            for tree in trees
+        ]
+        with pause_mount(cluster, "mount-1"):
+            for tree in trees:
+                for parent in (mover / tree / "next", mover / tree):
+                    (parent / "current").rename(parent / "previous")
+                    (parent / "next").rename(parent / "current")
+        expected_paths = [f"{watcher}/{tree}/current/current" for tree in trees]
+        wait_until(lambda: list(map(get_kernel_path, descriptors)) == expected_paths)
+        assert [is_mounted() for is_mounted in mount_checks] == [True] * len(names)
 
 
 @expect_bug(70)

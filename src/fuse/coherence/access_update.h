@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "fuse/coherence/request.h"
 
@@ -25,8 +26,8 @@ struct AccessUpdate : Request {
   std::map<std::pair<InodeId, InodeId>, NameSearch> name_searches;  // By parent and child.
   std::string last_path;                                            // The daemon has looked it up.
   std::optional<TimePoint> walk_start_time;  // While the daemon looks up a path.
-  InodeId displaced_id = 0;                  // See displace_directory.
-  bool has_displaced_directory = false;
+  std::vector<InodeId> displaced_ids;        // See displace_directory.
+  size_t restored_count = 0;                 // Those of them whose own update has started.
   bool is_path_current = false;
 };
 

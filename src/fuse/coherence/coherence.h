@@ -184,6 +184,11 @@ class Coherence final : public client::UpperCache {
   Result<bool> check_dentry(Request& request, client::Operation& operation,
                             const client::ChangedEntry& entry);
 
+  // Must succeed before a removal or rename fails with ENOENT, after which the kernel detaches the
+  // mounts beneath that name; see mount_points.cpp.
+  Result<void> prepare_absent_entry_error(Request& request, InodeId parent_id,
+                                          std::string_view name);
+
   // Returns the inode whose state answers the requests that only read `inode_id`. It differs for a
   // readable placeholder; see placeholders.cpp.
   [[nodiscard]] InodeId resolve_placeholder(InodeId inode_id) const;
@@ -310,6 +315,7 @@ class Coherence final : public client::UpperCache {
     TimePoint expiry_time;
     uint32_t repeat_count = 0;
     bool is_absent = false;         // At the last GETATTR of the parent by that thread.
+    bool must_restart = false;      // See keep_mounts. The key then has the moved directory itself.
     std::weak_ptr<Request> waiter;  // That GETATTR. The entry does not expire while it waits.
   };
 
@@ -542,6 +548,12 @@ class Coherence final : public client::UpperCache {
   void repeat_lookups(InodeId parent_id, const SystemCall& call);
   void raise_move_fence(InodeId directory_id);
   void lower_move_fence(InodeId directory_id);
+
+  // mount_points.cpp
+  InodeId start_revalidation(Request& request, InodeId parent_id, std::string_view name);
+  Result<std::optional<EntryReply>> keep_mounts(Request& request, client::Operation& operation,
+                                                InodeId parent_id, std::string_view name);
+  tl::unexpected<Error> find_mounts(Request& request, std::string_view name);
 
   // outdated_dentries.cpp
   tl::unexpected<Error> restart_entry_change(Request& request, const client::ChangedEntry& entry);

@@ -158,6 +158,27 @@ bool InodeTable::has_other_parent(InodeId inode_id, InodeId parent_id) const {
          (alias->second.parent_id != parent_id || alias->second.is_parent_unknown);
 }
 
+bool InodeTable::has_alias(InodeId directory_id, InodeId parent_id, std::string_view name) const {
+  const auto alias = aliases_.find(directory_id);
+  return alias != aliases_.end() && alias->second.parent_id == parent_id &&
+         alias->second.name == name;
+}
+
+bool InodeTable::has_name_in_subtree(InodeId directory_id, const std::set<std::string>& names) {
+  bool is_found = false;
+  std::vector pending_ids{directory_id};
+  const auto visit_name = [&](InodeId parent_id, std::string_view name, const auto& cached) {
+    is_found |= inodes_.has_value(cached->child_id) && names.contains(std::string(name));
+    if (cached->child_id != directory_id && has_alias(cached->child_id, parent_id, name)) {
+      pending_ids.push_back(cached->child_id);
+    }
+  };
+  for (size_t index = 0; index < pending_ids.size() && !is_found && !names.empty(); ++index) {
+    names_.update_names(make_object_range(pending_ids[index]), visit_name);
+  }
+  return is_found;
+}
+
 InodeId InodeTable::get_dentry_child(InodeId parent_id, std::string_view name) {
   const std::optional<CachedName> cached =
       names_.find_name(parent_id, client::make_entry_name(name));

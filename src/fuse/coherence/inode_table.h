@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -120,6 +121,11 @@ class InodeTable {
   [[nodiscard]] std::optional<InodeId> find_child(InodeId parent_id, std::string_view name);
   // Whether `inode_id` is a directory whose dentry may be under another parent than `parent_id`.
   [[nodiscard]] bool has_other_parent(InodeId inode_id, InodeId parent_id) const;
+  // Whether this is the last name that the kernel has received for the directory.
+  [[nodiscard]] bool has_alias(InodeId directory_id, InodeId parent_id,
+                               std::string_view name) const;
+  // Whether a dentry beneath the directory may have one of `names`.
+  [[nodiscard]] bool has_name_in_subtree(InodeId directory_id, const std::set<std::string>& names);
   // Returns the inode of the name's dentry, even of an expired one, or 0.
   [[nodiscard]] InodeId get_dentry_child(InodeId parent_id, std::string_view name);
   // Reports that the kernel may not have moved the directory's dentry to its last recorded name.

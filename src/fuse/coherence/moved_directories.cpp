@@ -140,6 +140,12 @@ Result<void> Coherence::confirm_moved_entry(Request& request, client::Operation&
   }
   ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
   MovedEntry& moved = entry->second;
+  if (moved.must_restart) {
+    const bool is_same_call = call.registers == moved.registers;
+    moved_entries_.erase(entry);
+    return is_same_call ? make_error(std::errc{ESTALE}, "directory_id={} has moved", parent_id)
+                        : Result<void>();
+  }
   moved.is_absent = false;
   if (call.kind != SystemCallKind::kPathWalk || call.registers != moved.registers ||
       (moved.expiry_time <= runtime_.get_time() && moved.waiter.lock().get() != &request) ||

@@ -33,6 +33,7 @@ constexpr size_t kCallsPerSweep = 1024;
 Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation& operation,
                                             InodeId parent_id, std::string_view name) {
   const InodeId directory_id = resolve_placeholder(parent_id);
+  const InodeId old_directory_id = start_revalidation(request, parent_id, name);
   operation.set_status_lease_optional(true);
   Result<client::InodeView> child = operation.look_up_entry(directory_id, name);
   if (child && !child->is_status_leased && is_size_in_use(child->inode_id)) {
@@ -41,6 +42,13 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
   }
   if (!child && child.error().code != std::errc::no_such_file_or_directory) {
     return tl::unexpected(std::move(child.error()));
+  }
+  if (old_directory_id != 0 && (!child || child->inode_id != old_directory_id)) {
+    ASSIGN_OR_RETURN(const std::optional<EntryReply> reply,
+                     keep_mounts(request, operation, parent_id, name));
+    if (reply) {
+      return *reply;
+    }
   }
   // Another client has moved the root of this mount into a directory that was below it.
   if (child && child->inode_id == root_id_) {

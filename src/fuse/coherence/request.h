@@ -45,6 +45,14 @@ struct PunchedPart {
   std::optional<std::string> data;  // Its content after the punch, once that is known.
 };
 
+// A LOOKUP that may revalidate the dentry of a directory.
+struct Revalidation {
+  InodeId directory_id = 0;  // 0 if it does not.
+  bool is_certain = false;   // Otherwise the dentry may have moved before the request.
+  std::optional<bool> has_mounts;
+  std::optional<TimePoint> move_deadline;
+};
+
 // What Coherence knows about one kernel request. It must be owned by a shared_ptr.
 struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   [[nodiscard]] bool delays_write_back() const {
@@ -79,6 +87,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   std::vector<InodeId> changed_ids;       // It changes their owners or paths.
   bool has_watchers = false;              // Other clients must get that change before the reply.
   bool has_followed_move = false;
+  std::optional<Revalidation> revalidation;  // Set by the first attempt of a LOOKUP.
   bool is_held_own_request = false;
   bool waits_for_watchers = false;
   bool is_access_update = false;      // It is an AccessUpdate, and does not come from the kernel.

@@ -55,7 +55,8 @@ Result<void> Coherence::update_path(AccessUpdate& update, client::Operation& ope
       return walk_path(update, *std::move(path));
     }
   }
-  if (const InodeId displaced_id = std::exchange(update.displaced_id, 0); displaced_id != 0) {
+  if (update.restored_count < update.displaced_ids.size()) {
+    const InodeId displaced_id = update.displaced_ids[update.restored_count++];
     post_task([this, displaced_id, resume = make_resume_task(update)] {
       update_access(displaced_id, resume);
     });
@@ -65,7 +66,8 @@ Result<void> Coherence::update_path(AccessUpdate& update, client::Operation& ope
 }
 
 // After an exchange, `path` leads through another directory's dentry. Its failed revalidation would
-// detach the mounts beneath it, so a lookup first moves it to a temporary name.
+// detach the mounts beneath it, so a lookup first moves the highest such dentry to a temporary
+// name.
 Result<void> Coherence::displace_directory(AccessUpdate& update, client::Operation& operation,
                                            const std::string& path) {
   InodeId other_id = 0;
@@ -75,29 +77,28 @@ Result<void> Coherence::displace_directory(AccessUpdate& update, client::Operati
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(directory_id));
     const InodeId parent_id = access->parent_ids(0);
     const size_t offset = prefix.rfind('/') + 1;
-    if (const InodeId child_id = inodes_.get_dentry_child(parent_id, prefix.substr(offset));
-        child_id != 0 && child_id != directory_id && inodes_.find_inode(child_id)->is_directory &&
+    const std::string name = prefix.substr(offset);
+    if (const InodeId child_id = inodes_.get_dentry_child(parent_id, name);
+        child_id != directory_id && inodes_.has_alias(child_id, parent_id, name) &&
         !inodes_.has_other_parent(child_id, parent_id) &&
-        ('/' + inodes_.find_path(child_id).value_or("")).ends_with('/' + prefix)) {
-      other_id = child_id;
-      name_offset = offset;
+        std::ranges::count(update.displaced_ids, child_id) == 0) {
+      const Result<const proto::Access*> other = operation.get_access(child_id);
+      if (!other && other.error().code == client::kWouldBlock) {
+        return tl::unexpected(other.error());
+      }
+      if (other && !(*other)->parent_ids().empty()) {
+        other_id = child_id;
+        name_offset = offset;
+      }
     }
     prefix.resize(offset == 0 ? 0 : offset - 1);
     directory_id = parent_id;
   }
-  if (update.has_displaced_directory || other_id == 0) {
-    return {};
-  }
-  const Result<const proto::Access*> other = operation.get_access(other_id);
-  if (!other && other.error().code == client::kWouldBlock) {
-    return tl::unexpected(other.error());
-  }
-  if (!other || (*other)->parent_ids().empty()) {
+  if (other_id == 0) {
     return {};
   }
   PROBE("fuse.directory_displaced");
-  update.has_displaced_directory = true;
-  update.displaced_id = other_id;
+  update.displaced_ids.push_back(other_id);
   const std::string name = add_temporary_name(other_id);
   return walk_path(update, path.substr(0, name_offset) + name,
                    [this, name] { temporary_names_.erase(name); });

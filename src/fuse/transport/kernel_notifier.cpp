@@ -261,6 +261,10 @@ void KernelNotifier::run_inspection(Task work, Task on_done) {
   });
 }
 
+std::set<std::string> KernelNotifier::list_mount_point_names() const {
+  return system::list_mount_point_names();
+}
+
 bool KernelNotifier::is_own_thread(pid_t thread_id) const {
   return thread_id != 0 && tgkill(getpid(), thread_id, 0) == 0;
 }
