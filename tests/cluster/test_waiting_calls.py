@@ -111,6 +111,10 @@ CASES = {
         "open('a/b/c/key').read()", "mv a/b closed", "ENOENT"
     ),
     "stat_of_known_name": make_known_name_case(),
+    "stat_beneath_large_acl": replace(
+        make_known_name_case(),
+        setup=f"{make_known_name_case().setup}; setfacl -m $(seq -s, -f u:%g:x 100) a",
+    ),
     "hidden_stat_of_known_name": make_hidden_case(),
     "hidden_stat_of_open_file": make_hidden_case(opener_prefix=()),
     "hidden_fstat": make_hidden_case(

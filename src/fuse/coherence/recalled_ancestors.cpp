@@ -1,5 +1,7 @@
 #include "fuse/coherence/recalled_ancestors.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <chrono>
 
@@ -13,6 +15,14 @@ constexpr Duration kMaxPreemptionDuration = std::chrono::seconds(10);
 // These bound the memory while a request waits for long. A lost record only repeats a check.
 constexpr uint64_t kChecksPerSweep = 32768;
 constexpr size_t kMaxSearchedIdCount = 4096;
+constexpr size_t kMaxAclBytes = 132;  // 16 entries.
+constexpr char kHashPrefix = '#';     // An ACL starts with its version.
+
+std::string shorten_acl(const std::string& value) {
+  return value.size() <= kMaxAclBytes
+             ? value
+             : kHashPrefix + std::to_string(std::hash<std::string>()(value));
+}
 
 void expire_records(auto& records) {
   absl::erase_if(records, [](const auto& entry) { return entry.second.precedes_sweep; });
@@ -24,13 +34,21 @@ void expire_records(auto& records) {
 
 }  // namespace
 
-proto::Access RecalledAncestors::FormerState::make_access() const {
+proto::Access RecalledAncestors::FormerState::make_access(const proto::Access* current) const {
   proto::Access access;
   access.set_type(proto::FILE_TYPE_DIRECTORY);
   access.set_mode(attributes.mode);
   access.set_user_id(attributes.user_id);
   access.set_group_id(attributes.group_id);
-  if (!acl_value.empty()) {
+  if (acl_value.starts_with(kHashPrefix)) {
+    const proto::ExtendedAttribute* acl =
+        current == nullptr ? nullptr : find_extended_attribute(*current, kAccessAclName);
+    if (acl != nullptr && shorten_acl(acl->value()) == acl_value) {
+      *access.add_extended_attributes() = *acl;
+    } else {
+      access.set_mode(ACCESSPERMS);
+    }
+  } else if (!acl_value.empty()) {
     proto::ExtendedAttribute& acl = *access.add_extended_attributes();
     acl.set_name(std::string(kAccessAclName));
     acl.set_value(acl_value);
@@ -40,7 +58,7 @@ proto::Access RecalledAncestors::FormerState::make_access() const {
 
 void RecalledAncestors::record_acl(InodeId directory_id, const proto::Access& access) {
   if (const proto::ExtendedAttribute* acl = find_extended_attribute(access, kAccessAclName)) {
-    acl_values_[directory_id] = acl->value();
+    acl_values_[directory_id] = shorten_acl(acl->value());
   } else {
     acl_values_.erase(directory_id);
   }

@@ -28,11 +28,12 @@ class RecalledAncestors {
 
   // What a walk may have seen of a directory.
   struct FormerState {
-    [[nodiscard]] proto::Access make_access() const;
+    // A replaced ACL of which only the hash is known counts as open to all users.
+    [[nodiscard]] proto::Access make_access(const proto::Access* current) const;
 
     InodeId parent_id = 0;  // 0 for the root.
     KernelAttributes attributes;
-    std::string acl_value;         // Empty without an access ACL.
+    std::string acl_value;         // Empty without an access ACL. Only the hash of a large one.
     uint64_t recall_sequence = 0;  // Of the last recall of this state.
   };
 

@@ -61,7 +61,7 @@ Result<std::optional<ClosedAncestor>> find_closing_change(const FuseRequest& req
   for (const RecalledAncestors::FormerState& former :
        get_recalled_ancestors(request).list_former_states(ancestor_id)) {
     const bool has_moved = has_parent && former.parent_id != access->parent_ids(0);
-    if (may_have_lost_search(request.caller, former.make_access(), *access)) {
+    if (may_have_lost_search(request.caller, former.make_access(access), *access)) {
       return ClosedAncestor{ancestor, /*is_moved=*/false,
                             !has_moved && is_search_denied(request.caller, *access)};
     }

@@ -115,7 +115,7 @@ bool was_searchable_during_wait(const FuseRequest& request, const PassedAncestor
       get_recalled_ancestors(request).list_states_during_wait(ancestor.ancestor_id,
                                                               get_caller_id(request)),
       [&](const RecalledAncestors::FormerState& former) {
-        return request.caller.check_access(former.make_access(), X_OK).has_value();
+        return request.caller.check_access(former.make_access(nullptr), X_OK).has_value();
       });
 }
 
