@@ -1082,14 +1082,14 @@ class UnprivilegedDaemon : public PageCacheRace {
 };
 
 // The caller has no descriptor through which the daemon could refresh the size.
-TEST_P(UnprivilegedDaemon, AShortFillLowersTheSize) {
+TEST_P(UnprivilegedDaemon, AShortFillWaitsForTheSmallerSize) {
   lock_root_directory();
   const uint64_t previous_count = get_probe_counter("kernel.size_lowered_by_read");
   ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = kPageBytes}));
   start_thread(0ms, [&](Thread&) { EXPECT_FALSE(access_mapping(file_, 1, /*is_store=*/false)); });
   join_threads();
   EXPECT_EQ(file_.get_inode().get_size_bytes(), kPageBytes);
-  EXPECT_EQ(get_probe_counter("kernel.size_lowered_by_read"), previous_count + 1);
+  EXPECT_EQ(get_probe_counter("kernel.size_lowered_by_read"), previous_count);
 }
 
 TEST_P(UnprivilegedDaemon, AStatWithoutADescriptorTruncatesNoLaterStore) {

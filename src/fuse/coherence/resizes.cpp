@@ -201,8 +201,13 @@ Result<void> Coherence::follow_resize(Request& request, InodeId inode_id, const 
   }
   const uint16_t poll_count = resize.thread_id == 0 && resize.sequence != 0 ? kHiddenThreadPollCount
                                                                             : kPollCountBeforeProbe;
+  // An announced write has locked no page yet, so it can block a refresh only through another
+  // request.
+  const bool is_independent =
+      request.data_change && kernel_.is_own_thread(resize.thread_id) &&
+      !has_held_request(inode_id, [](const Request& other) { return other.range.end != 0; });
   // Only a drain can be what such a fill waits for.
-  if (may_progress(inode_id, resize) ||
+  if (is_independent || may_progress(inode_id, resize) ||
       (request.kind != RequestKind::kWriteBack && resize.sequence != 0 &&
        has_held_request(inode_id, &Request::waits_for_client))) {
     request.idle_poll_count = std::min(request.idle_poll_count, poll_count);
