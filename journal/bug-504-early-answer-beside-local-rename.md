@@ -18,6 +18,10 @@ lookup was only waiting for a lease.
 Only the time in which the daemon holds none of its own requests counts, and the limit is 0.4 s. The fix of bug 391
 also removes most such waits, and alone let the script pass.
 
+That limit now applies only if the waiting call holds a lock that the lookup can need: that of a directory on the old or new
+path, or the kernel's lock on renames between directories. On an overloaded machine, a lookup beside an unrelated rename could
+take longer without being blocked.
+
 ## What remains
 
 If both mounts move a directory that the other uses, each holds the lock that the other's lookup needs. One of them

@@ -28,6 +28,7 @@ struct AccessUpdate : Request {
   std::optional<TimePoint> walk_start_time;  // While the daemon looks up a path.
   std::vector<InodeId> displaced_ids;        // See displace_directory.
   size_t restored_count = 0;                 // Those of them whose own update has started.
+  std::vector<InodeId> old_path_ids;         // The directory and its ancestors before the update.
   bool is_path_current = false;
 };
 

@@ -746,7 +746,9 @@ class Coherence final : public client::UpperCache {
   uint64_t held_request_count_ = 0;
   uint32_t walk_count_ = 0;  // The updates that are looking up a path.
   uint32_t held_own_request_count_ = 0;
-  uint32_t watcher_wait_count_ = 0;  // The requests with `waits_for_watchers`.
+  // The inodes that each request which waits for watchers has locked, by its arrival sequence.
+  // kRenameLockId stands for the kernel's lock on renames between directories.
+  absl::btree_multimap<uint64_t, InodeId> watcher_wait_locks_;
   // On `poll_clock_` and by arrival sequence, for those of them that wait at no fence.
   absl::btree_map<uint64_t, Duration> hold_start_times_;
   uint32_t own_call_count_ = 0;  // Effects in progress that send requests.

@@ -89,7 +89,6 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   bool has_followed_move = false;
   std::optional<Revalidation> revalidation;  // Set by the first attempt of a LOOKUP.
   bool is_held_own_request = false;
-  bool waits_for_watchers = false;
   bool is_access_update = false;      // It is an AccessUpdate, and does not come from the kernel.
   bool may_be_misplaced = false;      // That call may append at an outdated size.
   bool needs_current_offset = false;  // It must then be refused.

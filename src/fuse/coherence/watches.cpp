@@ -21,6 +21,13 @@ constexpr Duration kDeadlockPollInterval = std::chrono::milliseconds(200);
 constexpr Duration kWalkTimeout = std::chrono::seconds(2);
 // An update acquires no lease if the FORGET of its directory arrives within this time.
 constexpr Duration kForgetDelay = std::chrono::milliseconds(5);
+constexpr InodeId kRenameLockId = 0;
+
+bool may_need_lock(const AccessUpdate& update, InodeId locked_id) {
+  return locked_id == kRenameLockId || std::ranges::count(update.old_path_ids, locked_id) != 0 ||
+         std::ranges::any_of(update.name_searches,
+                             [=](const auto& search) { return search.first.first == locked_id; });
+}
 
 }  // namespace
 
@@ -87,6 +94,7 @@ void Coherence::update_access(InodeId inode_id, const Task& on_done) {
   const auto update = std::make_shared<AccessUpdate>();
   update->inode_id = inode_id;
   update->on_done = on_done;
+  update->old_path_ids = inodes_.list_path_ids(inode_id);
   update->deadline = get_update_deadline();
   start_request(*update);
   run_access_update(update);
@@ -134,10 +142,11 @@ void Coherence::poll_access_update(const std::shared_ptr<AccessUpdate>& update) 
     if (update->walk_start_time && held_own_request_count_ != 0) {
       update->walk_start_time = now;  // It may be waiting for a lease instead of a lock.
     }
+    const bool may_deadlock = std::ranges::any_of(
+        watcher_wait_locks_, [&](const auto& lock) { return may_need_lock(*update, lock.second); });
     const bool is_blocked =
         update->walk_start_time && held_request_count_ > walk_count_ &&
-        now >= *update->walk_start_time +
-                   (watcher_wait_count_ != 0 ? 2 * kDeadlockPollInterval : kWalkTimeout);
+        now >= *update->walk_start_time + (may_deadlock ? 2 * kDeadlockPollInterval : kWalkTimeout);
     if (update->on_done && (is_blocked || now >= update->deadline)) {
       PROBE("fuse.update_answered_early");
       answer_access_update(*update);
@@ -164,12 +173,15 @@ void Coherence::record_watchers(Request& request, InodeId inode_id) {
 // caches meanwhile.
 void Coherence::start_watcher_wait(Request& request, const NamesByDirectory& changed_names) {
   PROBE("fuse.call_waits_for_watchers");
-  request.waits_for_watchers = true;
-  ++watcher_wait_count_;
+  if (changed_names.size() > 1) {
+    watcher_wait_locks_.emplace(request.arrival_sequence, kRenameLockId);
+  }
   for (const InodeId inode_id : request.changed_ids) {
+    watcher_wait_locks_.emplace(request.arrival_sequence, inode_id);
     invalidate_attributes(inode_id);
   }
   for (const auto& [directory_id, names] : changed_names) {
+    watcher_wait_locks_.emplace(request.arrival_sequence, directory_id);
     fence_directory(directory_id, names);
   }
 }
