@@ -128,6 +128,11 @@ class Warmup {
       }
       return {};
     }
+    if (entry.fts_level == FTS_ROOTLEVEL) {
+      device_id_ = entry.fts_statp->st_dev;
+    } else if (entry.fts_statp->st_dev != device_id_) {
+      return {};  // FTS_XDEV omits no mounted file.
+    }
     if (entry.fts_info != FTS_DP && ++progress_.path_count > capacity_.object_count) {
       return make_error(std::errc::no_space_on_device,
                         "{:?} has more than the {} paths that the metadata cache holds; name a "
@@ -262,6 +267,7 @@ class Warmup {
   const std::function<void(const WarmupProgress&)>& on_progress_;
   absl::flat_hash_set<InodeId> linked_ids_;  // Of the listed files with several links.
   uint64_t block_count_ = 0;
+  dev_t device_id_ = 0;
   std::vector<ListedName> names_;                       // The first is the root of the tree.
   absl::flat_hash_map<InodeId, int64_t> name_indexes_;  // Of the files.
   std::mutex lookup_mutex_;
