@@ -57,6 +57,12 @@ class SessionClient final : public Client {
     }
   }
 
+  proto::OverdraftState get_overdraft_state(InodeId inode_id) override {
+    const Session* session = sessions_.get_session();
+    return session != nullptr ? session->grants.get_overdraft_state(get_shard_id(inode_id))
+                              : proto::OVERDRAFT_EXHAUSTED;
+  }
+
   void report_lost_pages(InodeId inode_id, const std::optional<Error>& error) override {
     sessions_.report_lost_pages(inode_id, error);
   }

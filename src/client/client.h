@@ -124,6 +124,8 @@ class Client {
 
   // Ends the reservation of a file's pages, if it has any; see Operation::reserve_pages.
   virtual void release_pages(InodeId inode_id) = 0;
+  // Returns the last known state of the file's shard.
+  virtual proto::OverdraftState get_overdraft_state(InodeId inode_id) = 0;
   // Reports that changed pages of the file were not written back. Mutations and saves then fail as
   // after discarded epochs, but open descriptors stay usable. `error` is that of the write-back, or
   // absent if the end of the session has ended the reservation of the pages.

@@ -4,9 +4,14 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/units.h"
 #include "proto/model.pb.h"
 
 namespace epochfs {
+
+// A cached read of a hole lets a mapping store there without a request. On a full file system, a
+// shard exceeds its allowance for such stores; see proto::OverdraftState.
+inline constexpr uint64_t kStoreOverdraftBytes = 4 * kMiB;
 
 // An amount of both resources. Clients and servers must agree on the costs below.
 struct Space {

@@ -22,6 +22,46 @@ TEST(SpaceRequest, ManyConcurrentWritesFillTheCapacity) {
   EXPECT_EQ(success_count, kWriteCount);
 }
 
+// Returns the number of blocks that `client` writes back without a reservation before ENOSPC.
+uint64_t write_back_until_refusal(TestClient& client, InodeId inode_id) {
+  uint64_t block_count = 0;
+  while (client.run_attempt([&](Operation& operation) {
+    return operation.write_data(inode_id, ((block_count + 1) * kBlockBytes) - 1, "x",
+                                {.is_write_back = true});
+  })) {
+    ++block_count;
+  }
+  return block_count;
+}
+
+TEST(StoreOverdraft, CreditOutlastsOtherSessionsStoresAndALeaderChange) {
+  constexpr uint64_t kCreditBlockCount = kStoreOverdraftBytes / get_block_cost(kBlockBytes).bytes;
+  SimulatedCluster cluster({.shard_count = 1, .edge_count = 0, .capacity_bytes = 60 * kKiB});
+  std::vector<std::pair<TestClient*, InodeId>> files;
+  for (const std::string path : {"/a", "/b", "/c"}) {
+    TestClient& client = cluster.add_client();
+    files.emplace_back(&client, client.create_file(path).value());
+    ASSERT_OK(client.set_attributes(path, {.size_bytes = kGiB}));
+  }
+  for (const auto& [client, inode_id] : files) {
+    if (client == files.back().first) {
+      cluster.wait_for_leader(kRootShardId).crash_host();
+    }
+    const uint64_t block_count = write_back_until_refusal(*client, inode_id);
+    EXPECT_GE(block_count, kCreditBlockCount);
+    EXPECT_LE(block_count,
+              kCreditBlockCount + (client == files.front().first ? kCreditBlockCount + 1 : 0));
+    EXPECT_EQ(client->get_client().get_overdraft_state(inode_id), proto::OVERDRAFT_EXHAUSTED);
+    if (client != files.back().first) {
+      EXPECT_THAT(client->check_file_system().value().defects, testing::IsEmpty());
+    }
+  }
+  EXPECT_THAT(cluster.add_client().run_attempt([&](Operation& operation) {
+    return operation.write_data(files.front().second, kGiB - 1, "x", {.is_write_back = true});
+  }),
+              FailsWith(std::errc::no_space_on_device));
+}
+
 // The object and its entry are on different shards. The parameter varies the final remainder.
 class TwoShardCreation : public testing::TestWithParam<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(FreedBytes, TwoShardCreation, testing::Values(130, 176, 177, 180, 400));

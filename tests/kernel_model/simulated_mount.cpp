@@ -75,10 +75,6 @@ SimulatedMount::SimulatedMount(SimulatedCluster& cluster, uint32_t index,
   adapter_->attach_client(client_->get_client());
   machine_.connection.attach_daemon(
       *runtime_, fuse::FuseAdapter::make_operations(options.coherence), adapter_.get());
-  machine_.lacks_space = [this, capacity_bytes = cluster.get_options().capacity_bytes](InodeId id) {
-    const fuse::KernelInode* inode = adapter_->get_coherence().get_inodes().find_inode(id);
-    return capacity_bytes != 0 && inode != nullptr && inode->has_refused_pages;
-  };
   monitor_client();
   machine_.scheduler.start_thread(
       "reclaim", [this, interval = options.reclaim_interval] { reclaim_memory(interval); });
@@ -149,7 +145,7 @@ Result<void> SimulatedMount::check_losses(bool may_end_session) const {
   };
   std::set<uint64_t> explained_counts;
   for (const auto& stores : machine_.lost_stores) {
-    if (stores->is_loss_excluded()) {
+    if (stores->lacks_lease) {
       PROBE("check.excluded_loss");
       explained_counts.insert({stores->first_recovery_count, stores->last_recovery_count});
     }
@@ -158,7 +154,7 @@ Result<void> SimulatedMount::check_losses(bool may_end_session) const {
     const bool follows_loss = may_end_session ||
                               explained_counts.contains(stores->first_recovery_count) ||
                               explained_counts.contains(stores->last_recovery_count);
-    if (!stores->is_loss_excluded() && (stores->error_number == ENOSPC || !follows_loss)) {
+    if (!stores->lacks_lease && (stores->error_number == ENOSPC || !follows_loss)) {
       return make_violation(fmt::format("{} for the write-back of {}",
                                         strerrorname_np(stores->error_number),
                                         stores->description));

@@ -29,9 +29,14 @@ Space SpaceGrants::get_total_unused_grant() const {
   return total;
 }
 
-bool SpaceGrants::has_overdraft(ShardId shard_id) const {
+proto::OverdraftState SpaceGrants::get_overdraft_state(ShardId shard_id) const {
   const auto grant = grants_.find(shard_id);
-  return grant != grants_.end() && grant->second.has_overdraft;
+  return grant == grants_.end() ? proto::OVERDRAFT_EXHAUSTED : grant->second.overdraft_state;
+}
+
+bool SpaceGrants::has_held_space(ShardId shard_id) const {
+  const auto grant = grants_.find(shard_id);
+  return grant != grants_.end() && grant->second.held != Space{};
 }
 
 void SpaceGrants::charge_grant(ShardId shard_id, const Space& cost, OpenEpoch& epoch) {
@@ -105,7 +110,7 @@ SharedOutcome SpaceGrants::request_space(const ShardCost& cost,
             get_maximum(updated.granted_total, decode_space(reply->space().granted_total()));
         updated.may_top_up = total != updated.granted_total || total.covers(desired_total);
         updated.granted_total = total;
-        updated.has_overdraft = reply->space().has_overdraft();
+        updated.overdraft_state = reply->space().overdraft_state();
         if (!total.covers(desired_total)) {
           const Space half{updated.window.bytes / 2, updated.window.inodes / 2};
           updated.window = get_minimum(

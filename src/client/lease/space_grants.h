@@ -32,8 +32,10 @@ class SpaceGrants {
 
   [[nodiscard]] Space get_unused_grant(ShardId shard_id) const;
   [[nodiscard]] Space get_total_unused_grant() const;
-  // Whether the shard's last reply offered space for a cost with `may_overdraw`.
-  [[nodiscard]] bool has_overdraft(ShardId shard_id) const;
+  // From the shard's last reply. Before the first one it is OVERDRAFT_EXHAUSTED.
+  [[nodiscard]] proto::OverdraftState get_overdraft_state(ShardId shard_id) const;
+  // Whether reserved pages hold a part of the grant.
+  [[nodiscard]] bool has_held_space(ShardId shard_id) const;
   // Consumes `cost`, which the unused grant must cover, for the current mutation of `epoch`.
   void charge_grant(ShardId shard_id, const Space& cost, OpenEpoch& epoch);
   // Sets how much of the grant is held for the reserved pages of `inode`, and so is not unused. The
@@ -57,7 +59,7 @@ class SpaceGrants {
     Space window{16 * kMiB, 16384};
     // False while space is scarce, so that the session holds no more than it needs.
     bool may_top_up = false;
-    bool has_overdraft = false;
+    proto::OverdraftState overdraft_state = proto::OVERDRAFT_EXHAUSTED;
     int request_count = 0;
   };
 

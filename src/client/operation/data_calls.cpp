@@ -68,6 +68,17 @@ Result<void> authorize_write(CredentialRights rights, const proto::Access& acces
   return rights.authorize_update({.before = &access, .after = after, .changes_data = true});
 }
 
+// Extensions may use a quarter of the session's credit. The rest is for fills without space.
+bool is_covered_by_overdraft(const Session& session, const ShardCost& growth) {
+  uint64_t total_bytes = growth.space.bytes;
+  for (const auto& [inode_id, reservation] : session.cache.get_page_reservations()) {
+    total_bytes += reservation.overdraft_bytes;
+  }
+  const proto::OverdraftState state = session.grants.get_overdraft_state(growth.shard_id);
+  return (state == proto::OVERDRAFT_AVAILABLE || state == proto::OVERDRAFT_LOW) &&
+         total_bytes <= kStoreOverdraftBytes / 4;
+}
+
 }  // namespace
 
 Result<void> check_file_range(uint64_t offset, uint64_t size_bytes) {
@@ -114,13 +125,7 @@ Result<void> OperationAttempt::reserve_pages(InodeId inode_id, uint64_t offset,
     plan.add_pages(index, state_.space_refusal_count == 0 ? file_bytes : end_offset);
   }
   const ShardCost need = plan.get_needed_space();
-  if (Result<void> result = wait_for_space({&need, 1}); !result) {
-    if (result.error().code == std::errc::no_space_on_device &&
-        !session_->grants.has_overdraft(need.shard_id)) {
-      result.error().code = kNoOverdraft;
-    }
-    return result;
-  }
+  RETURN_IF_ERROR(wait_for_space({&need, 1}, /*may_block_page_release=*/true));
   session_->cache.add_page_reservation(*inode);
   plan.update_pages(session_->grants);
   return {};
@@ -163,17 +168,6 @@ Result<uint64_t> OperationAttempt::get_remaining_reservation(const Inode& inode,
          });
 }
 
-// The shard does not wait for the pages of the session that it refuses, so the second request does.
-// But their release can depend on a call on a file that has reserved pages itself.
-Result<void> OperationAttempt::wait_for_held_space(const Inode& inode) {
-  if (inode.page_reservation || !state_.space_request || !state_.space_request->error ||
-      state_.space_refusal_count != 0 || !session_->recalls.is_recalling_held_space()) {
-    return {};
-  }
-  depends_on_other_clients_ = true;
-  return wait_for_retry();
-}
-
 // An extension lengthens the last page of the file.
 Result<void> OperationAttempt::adjust_page_reservation(Inode& inode, uint64_t size_bytes) {
   const uint64_t file_bytes = inode.status.size_bytes();
@@ -190,11 +184,13 @@ Result<void> OperationAttempt::adjust_page_reservation(Inode& inode, uint64_t si
   SpacePlan plan(session_->blocks, inode);
   plan.add_pages(file_bytes / kBlockBytes, size_bytes);
   const ShardCost need = plan.get_needed_space();
-  if (Result<void> result = wait_for_space({&need, 1}); !result) {
-    // The overdraft covers a store to that page.
-    const bool is_covered = result.error().code == std::errc::no_space_on_device &&
-                            session_->grants.has_overdraft(need.shard_id);
-    return is_covered ? Result<void>() : result;
+  if (Result<void> result = wait_for_space({&need, 1}, /*may_block_page_release=*/true); !result) {
+    if (result.error().code != std::errc::no_space_on_device ||
+        !is_covered_by_overdraft(*session_, need)) {
+      return result;
+    }
+    inode.page_reservation->overdraft_bytes += need.space.bytes;
+    return {};
   }
   plan.update_pages(session_->grants);
   return {};
@@ -285,8 +281,7 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   plan.add_write({offset, end_offset});
   ShardCost need = plan.get_needed_space();
   need.may_overdraw = options.is_write_back;
-  RETURN_IF_ERROR(wait_for_held_space(*inode));
-  RETURN_IF_ERROR(wait_for_space({&need, 1}));
+  RETURN_IF_ERROR(wait_for_space({&need, 1}, /*may_block_page_release=*/options.is_write_back));
   plan.update_pages(session_->grants);
   const std::array costs = {plan.get_charge()};
 
@@ -361,7 +356,6 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
   const Space reservation = get_reservation_cost(status) - get_reservation_cost(inode->status);
   const std::array<ShardCost, 1> costs = {
       {{get_shard_id(inode_id), zeroing.get_growth() + reservation, reservation.bytes}}};
-  RETURN_IF_ERROR(wait_for_held_space(*inode));
   RETURN_IF_ERROR(wait_for_space(costs));
 
   check.record_new_size(*inode, std::max(status.size_bytes(), options.keeps_size ? 0 : range.end));

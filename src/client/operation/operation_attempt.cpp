@@ -265,7 +265,8 @@ Result<void> OperationAttempt::wait_for_leases(const LeaseCheck& check) {
   return check.authorize_ancestors();
 }
 
-Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs) {
+Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs,
+                                              bool may_block_page_release) {
   const auto missing = std::ranges::find_if(costs, [&](const ShardCost& cost) {
     return !session_->grants.get_unused_grant(cost.shard_id).covers(cost.space);
   });
@@ -276,6 +277,16 @@ Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs) 
   const SharedOutcome& previous = state_.space_request;
   if (previous && !previous->is_finished()) {
     return wait_for_retry();
+  }
+  // The shard recalls the held space of the session that it refuses, but does not wait for it.
+  if (previous && previous->error && !may_block_page_release &&
+      session_->grants.has_held_space(missing->shard_id)) {
+    state_.space_recall_number =
+        state_.space_recall_number.value_or(session_->recalls.get_space_recall_count());
+    if (session_->recalls.is_recalling_held_space(missing->shard_id, *state_.space_recall_number)) {
+      PROBE("client.wait_for_held_space");
+      return wait_for_retry();
+    }
   }
   if (previous && previous->error && ++state_.space_refusal_count > 1) {
     PROBE("client.no_space");
@@ -298,6 +309,7 @@ Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs) 
       std::ranges::for_each(costs, [&](const ShardCost& cost) { requested.space += cost.space; });
     }
   }
+  state_.space_recall_number.reset();
   state_.space_request = session_->grants.request_space(requested, options);
   return wait_for_retry();
 }

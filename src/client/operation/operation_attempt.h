@@ -99,11 +99,13 @@ class OperationAttempt final : public Operation {
   // `file_id` names the changed object if it may have reserved pages.
   Result<LeaseCheck> begin_write(InodeId file_id = 0, bool is_write_back = false);
   Result<void> wait_for_leases(const LeaseCheck& check);
-  // Succeeds once the grants cover `costs`, which must name distinct shards.
-  Result<void> wait_for_space(std::span<const ShardCost> costs);
+  // Succeeds once the grants cover `costs`, which must name distinct shards. After a refusal it
+  // waits until the UpperCache has released the space of its pages, unless
+  // `may_block_page_release`.
+  Result<void> wait_for_space(std::span<const ShardCost> costs,
+                              bool may_block_page_release = false);
   // Succeeds once the reserved pages of the file, if any, can still be written back after its size
   // has changed to `size_bytes`.
-  Result<void> wait_for_held_space(const Inode& inode);
   Result<void> adjust_page_reservation(Inode& inode, uint64_t size_bytes);
   // Succeeds once the result has the lengths of `run`. A call may ask for only one run.
   Result<const StoredLengthQuery*> wait_for_stored_lengths(const Inode& inode, const BlockRun& run);

@@ -32,6 +32,8 @@ struct OperationState {
   InodeId block_inode_id = 0;  // The file of `block_requests`.
   int block_round_count = 0;
   SharedOutcome space_request;
+  // The last recall of held space that preceded the refusal of `space_request`.
+  std::optional<uint64_t> space_recall_number;
   int space_request_count = 0;
   int space_refusal_count = 0;
   std::shared_ptr<StoredLengthQuery> length_query;

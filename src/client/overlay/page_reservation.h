@@ -2,15 +2,9 @@
 
 #include <absl/container/btree_map.h>
 
-#include <cerrno>
 #include <cstdint>
-#include <system_error>
 
 namespace epochfs::client {
-
-// Replaces ENOSPC for a reservation if even the write-back of an unreserved store would find no
-// space.
-inline constexpr std::errc kNoOverdraft{EDQUOT};
 
 // The space that the write-back of a file's pages in the UpperCache may need. While a file has this
 // record, the session keeps its exclusive lease until the UpperCache has dropped the pages.
@@ -25,6 +19,9 @@ struct PageReservation {
   // The part of `total_growth` that is held in the space grant. The file's own reservation, from
   // fallocate, covers the rest.
   uint64_t held_bytes = 0;
+  // Further growth that extensions on a full file system have made possible. The overdraft covers
+  // it.
+  uint64_t overdraft_bytes = 0;
 };
 
 }  // namespace epochfs::client

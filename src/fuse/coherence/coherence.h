@@ -595,6 +595,7 @@ class Coherence final : public client::UpperCache {
   void cancel_fills(InodeId inode_id, uint64_t file_handle, uint64_t last_sequence,
                     const Task& on_done);
   Result<void> follow_truncations(Request& fill);
+  Result<void> reserve_fill(Request& fill, client::Operation& operation);
   Result<void> prepare_fill(Request& request, client::Operation& operation, const OpenMode& mode);
   Result<bool> is_plain_read(Request& request, const OpenMode& mode);
 
@@ -701,6 +702,8 @@ class Coherence final : public client::UpperCache {
   absl::btree_set<InodeId> reserved_ids_;           // The files with reserved pages.
   std::map<uint64_t, Invalidation> invalidations_;  // The incomplete ones.
   std::list<Drain> drains_;
+  // The space that stores could need in the pages that were filled without it and are not dropped.
+  uint64_t unreserved_fill_bytes_ = 0;
   absl::btree_multiset<InodeId> discarding_ids_;  // One for each running discard_pages.
   Resizes locked_resizes_;                        // The calls that hold the lock of the inode.
   absl::flat_hash_map<pid_t, InodeId> resized_file_ids_;  // Its keys, by thread.

@@ -7,13 +7,15 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "client/overlay/page_reservation.h"
 #include "fuse/coherence/coherence.h"
+#include "model/space.h"
 
 namespace epochfs::fuse {
 namespace {
 
 constexpr Duration kFillPollInterval = std::chrono::milliseconds(2);
+// With one more fill of 1 MiB, the possible stores stay within the session's overdraft credit.
+constexpr uint64_t kMaxUnreservedFillBytes = kStoreOverdraftBytes / 4;
 
 }  // namespace
 
@@ -99,6 +101,14 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
   if (range.end > view.get_size_bytes()) {
     RETURN_IF_ERROR(follow_truncations(request));
   }
+  // A block is stored from its start.
+  const uint64_t unreserved_bytes = request.is_unreserved && inode->lacks_space
+                                        ? range.end - (range.begin / kBlockBytes * kBlockBytes)
+                                        : 0;
+  if (unreserved_bytes != 0 && unreserved_fill_bytes_ >= kMaxUnreservedFillBytes) {
+    PROBE("fuse.unreserved_fill_delayed");
+    return poll_request(request);
+  }
   RETURN_IF_ERROR(confirm_attributes(request, view));
   RETURN_IF_ERROR(fill_during_punch(request, *data));
   record_fill(request, *inode);
@@ -115,9 +125,31 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
   if (request.refuses_stores) {
     discard_pages(inode_id, range);
   } else if (request.is_unreserved) {
-    post_task([this, inode_id, range] { drop_pages(inode_id, range, nullptr); });
+    unreserved_fill_bytes_ += unreserved_bytes;
+    post_task([=, this] {
+      drop_pages(inode_id, range, [=, this] { unreserved_fill_bytes_ -= unreserved_bytes; });
+    });
   }
   return data;
+}
+
+// A refusal starts the drains that release the space of other pages, so the fill waits for those
+// once. It does not while its file has a resize, which may sleep on it and block a drain.
+Result<void> Coherence::reserve_fill(Request& fill, client::Operation& operation) {
+  if (!has_resize(fill.file_id) && std::ranges::any_of(drains_, [&](const Drain& drain) {
+        return drain.start_sequence < fill.refusal_sequence;
+      })) {
+    return poll_request(fill);
+  }
+  Result<void> result = reserve_pages(operation, fill.file_id, fill.range);
+  if (!result && result.error().code == std::errc::no_space_on_device &&
+      fill.refusal_sequence == 0 && !drains_.empty()) {
+    PROBE("fuse.fill_waits_for_held_space");
+    fill.refusal_sequence = ++last_sequence_;
+    watch_locked_resize(fill.file_id);
+    return poll_request(fill);
+  }
+  return result;
 }
 
 // Without the space or the right to write, a page fault through a mappable handle fails, and the
@@ -130,17 +162,18 @@ Result<void> Coherence::prepare_fill(Request& request, client::Operation& operat
   }
   // Each refusal takes round trips, so after the first one a read does not ask again.
   KernelInode& inode = *inodes_.find_inode(request.file_id);
-  if (!request.is_unreserved && inode.has_refused_pages) {
+  if (!request.is_unreserved && inode.has_refused_pages &&
+      !(inode.lacks_space &&
+        client_->get_overdraft_state(request.file_id) == proto::OVERDRAFT_EXHAUSTED)) {
     ASSIGN_OR_RETURN(request.is_unreserved, is_plain_read(request, mode));
   }
   if (!request.is_unreserved && !request.refuses_stores) {
-    Result<void> result = reserve_pages(operation, request.file_id, request.range);
+    Result<void> result = reserve_fill(request, operation);
     if (result || result.error().code == client::kWouldBlock) {
       return result;
     }
     PROBE("fuse.page_reservation_refused");
-    inode.lacks_space = result.error().code == std::errc::no_space_on_device ||
-                        result.error().code == client::kNoOverdraft;
+    inode.lacks_space = result.error().code == std::errc::no_space_on_device;
     if (!inode.has_refused_pages) {
       spdlog::warn("cannot reserve pages of inode_id={}, so its mappings receive SIGBUS: {}",
                    request.file_id, result.error().message);

@@ -68,6 +68,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   // The remaining fields are owned by Coherence.
   uint64_t arrival_sequence = 0;
   uint64_t resize_sequence = 0;       // Of the latest resize for which it has waited.
+  uint64_t refusal_sequence = 0;      // See reserve_fill.
   uint64_t refreshed_size_bytes = 0;  // The size of the last refresh or raise_size for it.
   uint64_t append_end_offset = 0;     // Of this direct WRITE, if it was appended beyond its offset.
   // Stores below this offset may be queued behind this truncation, and have lost their session.

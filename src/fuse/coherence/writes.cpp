@@ -400,9 +400,7 @@ Result<void> Coherence::write_back_pages(Request& request, client::Operation& op
                  : remove_misplaced_data(request, operation, data).and_then(write_pages);
   }
   if (result) {
-    KernelInode& inode = *inodes_.find_inode(inode_id);
-    ++inode.change_count;
-    inode.has_refused_pages = false;  // The next fill learns whether any overdraft is left.
+    ++inodes_.find_inode(inode_id)->change_count;
     return {};
   }
   if (result.error().code != client::kWouldBlock) {

@@ -29,17 +29,23 @@ bool has_writable_mapping(pid_t thread_id, dev_t device_number, InodeId inode_id
 Result<void> UnreservedFillCheck::check_fill(FuseRequest& fill) {
   FuseAdapter& adapter = get_adapter(fill.handle);
   if (!fill.is_unreserved ||
-      !adapter.get_coherence().get_inodes().find_inode(fill.file_id)->lacks_space ||
-      (may_be_mapped_ && !*may_be_mapped_)) {
+      !adapter.get_coherence().get_inodes().find_inode(fill.file_id)->lacks_space) {
     return {};
   }
-  if (may_be_mapped_) {
+  const proto::OverdraftState state = adapter.get_client().get_overdraft_state(fill.file_id);
+  if (state == proto::OVERDRAFT_AVAILABLE) {
+    return {};
+  }
+  if (state == proto::OVERDRAFT_EXHAUSTED || (may_be_mapped_ && *may_be_mapped_)) {
     PROBE("fuse.mapped_hole_refused");
     // The next fill asks for space again.
     adapter.get_coherence().get_inodes().find_inode(fill.file_id)->has_refused_pages = false;
     return make_error(std::errc::no_space_on_device,
-                      "offset={} of inode_id={} is mapped and has no space", fill.range.begin,
+                      "offset={} of inode_id={} may be mapped and has no space", fill.range.begin,
                       fill.file_id);
+  }
+  if (may_be_mapped_) {
+    return {};
   }
   may_be_mapped_ = std::make_shared<std::atomic<bool>>(true);
   std::vector<pid_t> thread_ids = adapter.list_mappable_openers(fill.file_id);

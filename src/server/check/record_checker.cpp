@@ -225,7 +225,8 @@ class RecordChecker {
     const Space allowance = get_maximum(
         accounts.get_borrowed_total() - accounts.get_returned_total(), get_object_cost({}));
     if (const Space promised = recorded + accounts.get_granted_space();
-        partial_inode_ids_.empty() && !(allowance + kMaxStoreOverdraft).covers(promised)) {
+        partial_inode_ids_.empty() &&
+        !(allowance + Space{accounts.get_overdraft_bytes()}).covers(promised)) {
       add_defect(report_,
                  "{} bytes and {} inodes are used or granted, but the allowance is {} and {}",
                  promised.bytes, promised.inodes, allowance.bytes, allowance.inodes);

@@ -33,6 +33,10 @@ ShardLedger::ShardLedger(ShardContext& context)
       reclaimer_(context, accounts_, pool_, [this] { schedule_update(); }),
       pool_timer_(context.get_runtime()),
       disk_timer_(context.get_runtime()) {
+  // A reply of the previous leader may have renewed each credit.
+  for (const auto& [session_id, grant] : accounts_.get_grants()) {
+    overdraft_credits_[session_id].bytes = kStoreOverdraftBytes;
+  }
   // The previous leader may have missed a loan, or failed to report a return.
   pool_.request_exchange();
   schedule_update();
@@ -114,6 +118,7 @@ void ShardLedger::set_erasure_pending(bool is_pending) {
 void ShardLedger::end_session(SessionId session_id) {
   std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.session_id == session_id; });
   accounts_.erase_grant(session_id);
+  overdraft_credits_.erase(session_id);
   reclaimer_.forget_holder(session_id);
   schedule_update();
 }
@@ -155,10 +160,15 @@ Space ShardLedger::get_obtainable_space() const {
   return accounts_.get_free_space() + pool_.get_available_space() - accounts_.get_overdrawn_space();
 }
 
-Space ShardLedger::get_remaining_overdraft() const {
-  return has_format_version(context_.get_cluster_map(), 3)
-             ? kMaxStoreOverdraft - get_maximum(overdrawn_, accounts_.get_overdrawn_space())
-             : Space{};
+proto::OverdraftState ShardLedger::get_overdraft_state() const {
+  if (!has_format_version(context_.get_cluster_map(), 3)) {
+    return proto::OVERDRAFT_UNSUPPORTED;
+  }
+  const uint64_t size_bytes = accounts_.get_overdraft_bytes();
+  if (size_bytes >= kStoreOverdraftBytes) {
+    return proto::OVERDRAFT_EXHAUSTED;
+  }
+  return size_bytes >= kStoreOverdraftBytes / 2 ? proto::OVERDRAFT_LOW : proto::OVERDRAFT_AVAILABLE;
 }
 
 // The pool regards an allowance as used. After deletions, it would direct new objects away from a
@@ -284,7 +294,9 @@ void ShardLedger::grant_free_space(bool may_wait_for_pool) {
     const Space limit = get_minimum(free - required, get_speculative_share(obtainable - required));
     if (required != Space{}) {
       disk_limit_.end_shortage();
-      overdrawn_ = {};
+    }
+    if (required.bytes != 0) {
+      accounts_.set_overdraft_bytes(0);
     }
     accounts_.update_grant(waiter->session_id,
                            required + get_minimum(get_speculative_space(*waiter), limit), {});
@@ -356,11 +368,22 @@ void ShardLedger::handle_round_progress() {
   update_waiters();
 }
 
+Space& ShardLedger::renew_overdraft_credit(SessionId session_id) {
+  Space& credit = overdraft_credits_[session_id];
+  if (const proto::OverdraftState state = get_overdraft_state();
+      state != proto::OVERDRAFT_EXHAUSTED) {
+    credit.bytes = state == proto::OVERDRAFT_UNSUPPORTED ? 0 : kStoreOverdraftBytes;
+  }
+  return credit;
+}
+
 void ShardLedger::refuse_or_overdraw(const Waiter& waiter) {
+  Space& credit = renew_overdraft_credit(waiter.session_id);
   if (const Space required = get_required_space(waiter);
-      waiter.may_overdraw && get_remaining_overdraft().covers(required)) {
+      waiter.may_overdraw && credit.covers(required)) {
     PROBE("space.overdrawn_for_stores");
-    overdrawn_ += required;
+    credit = credit - required;
+    accounts_.set_overdraft_bytes(accounts_.get_overdraft_bytes() + required.bytes);
     accounts_.update_grant(waiter.session_id, required, {});
   }
   answer_waiter(waiter);
@@ -372,7 +395,8 @@ void ShardLedger::answer_waiter(const Waiter& waiter) {
   *space.mutable_granted_total() =
       encode_space(accounts_.get_grant(waiter.session_id).granted_total);
   *space.mutable_creation_shard_ids() = pool_.get_creation_shard_ids();
-  space.set_has_overdraft(2 * get_remaining_overdraft().bytes >= kMaxStoreOverdraft.bytes);
+  space.set_overdraft_state(get_overdraft_state());
+  renew_overdraft_credit(waiter.session_id);
   waiter.responder(std::move(reply));
 }
 

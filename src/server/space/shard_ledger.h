@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <list>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -65,7 +66,7 @@ class ShardLedger final : public SpaceLedger {
   [[nodiscard]] Space get_grantable_disk_space() const;
   [[nodiscard]] bool fits_on_disk(const Waiter& waiter) const;
   [[nodiscard]] Space get_obtainable_space() const;
-  [[nodiscard]] Space get_remaining_overdraft() const;
+  [[nodiscard]] proto::OverdraftState get_overdraft_state() const;
   [[nodiscard]] bool has_excess_allowance() const;
   [[nodiscard]] PoolClient::Demand get_demand() const;
 
@@ -78,6 +79,7 @@ class ShardLedger final : public SpaceLedger {
   void escalate_waiters();
   void start_round(Reclaimed target);
   void handle_round_progress();
+  Space& renew_overdraft_credit(SessionId session_id);
   void refuse_or_overdraw(const Waiter& waiter);
   void answer_waiter(const Waiter& waiter);
 
@@ -86,7 +88,8 @@ class ShardLedger final : public SpaceLedger {
   PoolClient pool_;
   SpaceReclaimer reclaimer_;
   DiskLimit disk_limit_;
-  Space overdrawn_;            // Since the last grant from the free space.
+  // What each session may still overdraw at OVERDRAFT_EXHAUSTED.
+  std::map<SessionId, Space> overdraft_credits_;
   std::list<Waiter> waiters_;  // In order of arrival.
   std::unique_ptr<ReclaimRound> round_;
   std::unique_ptr<ReclaimRound> early_round_;  // No request waits for it.

@@ -14,6 +14,7 @@ SpaceAccounts::SpaceAccounts(storage::RecordStore& records) : records_(records) 
     used_ = decode_space(record->used());
     borrowed_total_ = decode_space(record->borrowed_total());
     returned_total_ = decode_space(record->returned_total());
+    overdraft_bytes_ = record->overdraft_bytes();
   }
   scan_message_records<proto::GrantRecord>(
       records, RecordPrefix::kSpaceGrant, [this](const proto::GrantRecord& record) {
@@ -48,6 +49,12 @@ void SpaceAccounts::raise_borrowed_total(const Space& borrowed_total) {
 void SpaceAccounts::return_free_space() {
   returned_total_ += get_free_space();
   store_shard_record();
+}
+
+void SpaceAccounts::set_overdraft_bytes(uint64_t overdraft_bytes) {
+  if (std::exchange(overdraft_bytes_, overdraft_bytes) != overdraft_bytes) {
+    store_shard_record();
+  }
 }
 
 void SpaceAccounts::update_grant(SessionId session_id, const Space& granted, const Space& charged) {
@@ -92,6 +99,7 @@ void SpaceAccounts::store_shard_record() {
   *record.mutable_used() = encode_space(used_);
   *record.mutable_borrowed_total() = encode_space(borrowed_total_);
   *record.mutable_returned_total() = encode_space(returned_total_);
+  record.set_overdraft_bytes(overdraft_bytes_);
   records_.put_record(encode_record_key(RecordPrefix::kSpace), serialize_message(record));
 }
 

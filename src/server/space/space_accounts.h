@@ -3,16 +3,11 @@
 #include <cstddef>
 #include <map>
 
-#include "base/units.h"
 #include "model/identifiers.h"
 #include "model/space.h"
 #include "storage/record_store.h"
 
 namespace epochfs::server {
-
-// A cached read of a hole lets a mapping store there without a request. On a full file system, a
-// shard grants this much beyond its allowance for such stores, out of the reserve of its servers.
-inline constexpr Space kMaxStoreOverdraft{4 * kMiB, 0};
 
 // The stored space counters of one shard. Each update writes its record.
 class SpaceAccounts {
@@ -34,10 +29,11 @@ class SpaceAccounts {
   [[nodiscard]] Space get_free_space() const {
     return borrowed_total_ - returned_total_ - used_ - granted_;
   }
-  // By how much the used and granted space exceeds the allowance; see kMaxStoreOverdraft.
+  // By how much the used and granted space exceeds the allowance; see kStoreOverdraftBytes.
   [[nodiscard]] Space get_overdrawn_space() const {
     return {(used_ + granted_ - (borrowed_total_ - returned_total_)).bytes, 0};
   }
+  [[nodiscard]] uint64_t get_overdraft_bytes() const { return overdraft_bytes_; }
   [[nodiscard]] Space get_borrowed_total() const { return borrowed_total_; }
   [[nodiscard]] Space get_returned_total() const { return returned_total_; }
   [[nodiscard]] Grant get_grant(SessionId session_id) const;
@@ -48,6 +44,7 @@ class SpaceAccounts {
   void update_usage(const Space& added, const Space& removed);
   void raise_borrowed_total(const Space& borrowed_total);
   void return_free_space();
+  void set_overdraft_bytes(uint64_t overdraft_bytes);
   // Adds to the session's totals.
   void update_grant(SessionId session_id, const Space& granted, const Space& charged);
   void add_writer(SessionId session_id);
@@ -62,6 +59,7 @@ class SpaceAccounts {
   Space granted_;
   Space borrowed_total_;
   Space returned_total_;
+  uint64_t overdraft_bytes_ = 0;  // See proto::ShardSpaceRecord.
   std::map<SessionId, Grant> grants_;
   size_t grantee_count_ = 0;
 };

@@ -427,8 +427,7 @@ Result<PagePointer> access_mapping(const File& file, uint64_t page_index, bool i
         wait_for_write_back(inode, {page_index, page_index});
         if (!std::exchange(page->is_dirty, true)) {
           page->stores = std::make_shared<StoreGroup>(
-              StoreGroup{fmt::format("page {} of {:x}", page_index, inode.id), page->lacks_space});
-          page->stores->first_recovery_count = page->fill_recovery_count;
+              StoreGroup{fmt::format("page {} of {:x}", page_index, inode.id)});
         }
         page->writer_ids.insert(file.mapping_id);
       }

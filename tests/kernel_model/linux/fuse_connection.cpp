@@ -101,7 +101,6 @@ void FuseConnection::interrupt_request(uint64_t request_id) {
 void FuseConnection::send_reply(fuse_req& request, int error_number) {
   CHECK(unwritten_ids_.insert(request.id).second, "request={} has two replies",
         request.description);
-  request.reply.recovery_count = recovery_count;
   const fuse_entry_param& entry = request.reply.entry;
   if (entry.attr.st_ino == 0) {
     scheduler_.log_event("reply {} {}: error={} bytes={} entry_timeout={:.3f}", request.id,

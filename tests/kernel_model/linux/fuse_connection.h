@@ -29,7 +29,6 @@ struct FuseReply {
   fuse_file_info info{};
   std::string data;
   std::vector<ListedEntry> listed_entries;
-  uint64_t recovery_count = 0;  // When the daemon replied.
 };
 
 // Calls the handler of one request.

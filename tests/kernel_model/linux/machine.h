@@ -51,17 +51,11 @@ using DentryPointer = std::shared_ptr<Dentry>;
 
 // The stores that made a page dirty, and the result of their write-back.
 struct StoreGroup {
-  [[nodiscard]] bool is_loss_excluded() const {
-    return lacks_lease || (lacks_space && error_number == ENOSPC);
-  }
-
   std::string description;
-  // These are the cases of README.md in which the daemon has no means to keep the stores.
-  bool lacks_space = false;
+  // The case of README.md in which the daemon has no means to keep the stores.
   bool lacks_lease = false;
   int error_number = 0;
-  // FuseConnection::recovery_count when the write-back was sent, or at the fill if `lacks_space`,
-  // and at the reply.
+  // FuseConnection::recovery_count when the write-back was sent, and at the reply.
   uint64_t first_recovery_count = 0;
   uint64_t last_recovery_count = 0;
 };
@@ -87,9 +81,6 @@ struct Page {
   bool is_locked = false;
   bool is_dirty = false;
   bool is_removed = false;
-  bool is_filled_by_fault = false;  // In a writable mapping of a visible thread.
-  bool lacks_space = false;  // Another READ has filled it after the daemon had reported ENOSPC.
-  uint64_t fill_recovery_count = 0;    // FuseConnection::recovery_count at that READ.
   std::shared_ptr<StoreGroup> stores;  // Those that last made it dirty.
   bool is_being_written = false;  // It is valid only through a write whose WRITE has no reply yet.
   bool has_withdrawn_write = false;  // A fatal signal kept its WRITE from the daemon.
@@ -186,7 +177,6 @@ struct Machine {
   Scheduler scheduler;
   FuseConnection connection{scheduler};
 
-  std::function<bool(InodeId)> lacks_space;  // Whether the daemon could not reserve its pages.
   std::vector<std::shared_ptr<StoreGroup>> lost_stores;
   bool has_open_requests = true;   // The negation of fuse_conn::no_open.
   uint64_t attribute_version = 1;  // fuse_conn::attr_version.

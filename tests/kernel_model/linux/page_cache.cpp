@@ -63,12 +63,6 @@ void discard_stores(const Inode& inode, DiscardCause cause,
   }
 }
 
-bool is_refusable_fill(const Handle& handle) {
-  const Thread& thread = handle.inode->machine.scheduler.get_current_thread();
-  return thread.is_in_page_fault() && !thread.is_hidden &&
-         (handle.info.flags & O_ACCMODE) == O_RDWR;
-}
-
 // folio_wait_writeback.
 void wait_for_write_back_flag(Inode& inode, const PageRange& range) {
   if (!has_temporary_pages(inode)) {
@@ -92,9 +86,6 @@ void finish_read(Inode& inode, std::span<const PagePointer> pages, uint64_t requ
     for (size_t index = 0; index < pages.size(); ++index) {
       discard_stores(inode, DiscardCause::kRefill, pages[index]->stores, 0);
       pages[index]->data = data.substr(index * kPageBytes, kPageBytes);
-      pages[index]->lacks_space =
-          !pages[index]->is_filled_by_fault && inode.machine.lacks_space(inode.id);
-      pages[index]->fill_recovery_count = reply->recovery_count;
       pages[index]->is_valid = true;
     }
   }
@@ -113,7 +104,6 @@ void start_read_ahead(const HandlePointer& handle, uint64_t first_index) {
                                      index * kPageBytes < inode.get_size_bytes();
        ++index) {
     pages.push_back(add_locked_page(inode, index));
-    pages.back()->is_filled_by_fault = is_refusable_fill(*handle);
   }
   if (pages.empty()) {
     return;
@@ -143,9 +133,7 @@ void send_write_backs(Inode& inode) {
       continue;
     }
     entry->is_sent = true;
-    if (!entry->stores->lacks_space) {
-      entry->stores->first_recovery_count = inode.machine.connection.recovery_count;
-    }
+    entry->stores->first_recovery_count = inode.machine.connection.recovery_count;
     fuse_file_info info{.fh = entry->handle->info.fh};
     info.writepage = 1;
     const std::string data = entry->data.substr(0, inode.get_size_bytes() - offset);
@@ -211,7 +199,6 @@ Result<PagePointer> read_page(const HandlePointer& handle, uint64_t index) {
     page->is_locked = false;
     return page;
   }
-  page->is_filled_by_fault = is_refusable_fill(*handle);
   wait_for_write_back(inode, {index, index});
   const uint64_t request_version = inode.machine.attribute_version;
   const auto blocks_smaller_size = [&] {
