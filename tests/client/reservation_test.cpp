@@ -182,6 +182,30 @@ TEST_P(Reservation, AmountIsWhatTheUnwrittenBlocksNeed) {
   }
 }
 
+// Each round trip outlasts the deferral of a recall, so an append outdates each reply.
+TEST(ReservedAmount, OverwriteCompletesBesideAppendsOnASlowLink) {
+  SimulatedCluster cluster(
+      {.server_count = 1, .shard_count = 1, .edge_count = 0, .wan_link = {.latency = 700ms}});
+  TestClient& appender = add_writer(cluster, "/d");
+  const InodeId inode_id = appender.create_file("/d/file", make_content(kMiB)).value();
+  ASSERT_OK(appender.run_attempt([&](Operation& operation) {
+    return operation.allocate_range(inode_id, kGiB, kMiB, {.keeps_size = true});
+  }));
+  bool is_written = false;
+  cluster.add_client().get_client().run_operation([&](Operation& operation) {
+    is_written = operation.write_data(inode_id, 0, std::string(kMiB, 'x'), {}).has_value();
+  });
+  for (int count = 0; count < 600 && !is_written; ++count) {
+    appender.get_client().run_operation([inode_id](Operation& operation) {
+      std::ignore = operation.write_data(inode_id, 0, "x", {.is_append = true});
+    });
+    cluster.run_for(100ms);
+  }
+  ASSERT_TRUE(is_written);
+  EXPECT_EQ(appender.get_attributes("/d/file").value().status.reserved_bytes(),
+            kMiB / kBlockBytes * get_block_cost(kBlockBytes).bytes);
+}
+
 TEST(ReservedAmount, IsExactlyWhatAnotherMountsShortBlocksAndUnlistedHolesLack) {
   constexpr uint64_t kBlockCount = 4 * uint64_t{kMaxHoleCount};
   SimulatedCluster cluster;

@@ -21,6 +21,9 @@
 namespace epochfs::client {
 namespace {
 
+// Other clients can outdate each query. After this many, a call continues with lower bounds.
+constexpr int kMaxLengthQueryCount = 3;
+
 // Returns the blocks that punching `range` frees. The last block of the file is only zeroed if a
 // reserved range continues in it, because storing it again would need more space.
 BlockRun get_freed_blocks(const proto::Status& status, const ByteRange& range) {
@@ -132,9 +135,13 @@ Result<void> OperationAttempt::reserve_pages(InodeId inode_id, uint64_t offset,
 }
 
 Result<const StoredLengthQuery*> OperationAttempt::wait_for_stored_lengths(const Inode& inode,
-                                                                           const BlockRun& run) {
+                                                                           const BlockRun& run,
+                                                                           bool must_be_exact) {
   std::shared_ptr<StoredLengthQuery>& query = state_.length_query;
-  if (query == nullptr || query->get_inode_id() != inode.inode_id) {
+  if (query == nullptr || query->get_inode_id() != inode.inode_id ||
+      (!query->is_exact(inode) &&
+       (must_be_exact || state_.length_query_count < kMaxLengthQueryCount))) {
+    ++state_.length_query_count;
     query = std::make_shared<StoredLengthQuery>(inode);
   }
   if (const SharedOutcome request =
@@ -255,24 +262,20 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
     }
     RETURN_IF_ERROR(wait_for_blocks(*inode, runs));
   }
-  // A block that is not loaded counts as empty. That must neither consume the file's reservation,
-  // nor exceed that of the pages, nor fail a write that needs no space.
+  // A block that is not loaded counts as empty. That must neither leave the file's reservation
+  // unconsumed, nor exceed that of the pages, nor fail a write that needs no space.
   const auto exceeds_grant = [&] {
     SpacePlan plan(session_->blocks, *inode);
     plan.add_write({offset, end_offset});
     return !session_->grants.get_unused_grant(get_shard_id(inode_id))
                 .covers(plan.get_charge().space);
   };
-  const bool needs_lengths = inode->status.reserved_bytes() != 0 ||
-                             state_.space_refusal_count != 0 ||
-                             (options.is_write_back && exceeds_grant());
   const StoredLengthQuery* lengths = nullptr;
-  if (needs_lengths) {
-    const BlockRun run{first_block_index, last_block_index + 1};
-    ASSIGN_OR_RETURN(lengths, wait_for_stored_lengths(*inode, run));
-    if (!lengths->is_exact(*inode) && session_->rights.may_read(inode->access)) {
-      RETURN_IF_ERROR(wait_for_blocks(*inode, {&run, 1}));
-    }
+  if (inode->status.reserved_bytes() != 0 || state_.has_space_refusal() ||
+      (options.is_write_back && exceeds_grant())) {
+    ASSIGN_OR_RETURN(lengths,
+                     wait_for_stored_lengths(*inode, {first_block_index, last_block_index + 1},
+                                             /*must_be_exact=*/state_.has_space_refusal()));
   }
   if (file_bytes / kBlockBytes < first_block_index) {
     RETURN_IF_ERROR(adjust_page_reservation(*inode, end_offset));

@@ -108,7 +108,8 @@ class OperationAttempt final : public Operation {
   // has changed to `size_bytes`.
   Result<void> adjust_page_reservation(Inode& inode, uint64_t size_bytes);
   // Succeeds once the result has the lengths of `run`. A call may ask for only one run.
-  Result<const StoredLengthQuery*> wait_for_stored_lengths(const Inode& inode, const BlockRun& run);
+  Result<const StoredLengthQuery*> wait_for_stored_lengths(const Inode& inode, const BlockRun& run,
+                                                           bool must_be_exact = false);
   // Returns the most that the file's reservation needs once the data of `range` is removed.
   Result<uint64_t> get_remaining_reservation(const Inode& inode, const ByteRange& range);
   // Succeeds once the blocks in `runs` are in memory. A call must name all its blocks at once, or

@@ -37,6 +37,7 @@ struct OperationState {
   int space_request_count = 0;
   int space_refusal_count = 0;
   std::shared_ptr<StoredLengthQuery> length_query;
+  int length_query_count = 0;
   SharedOutcome usage_request;
   std::vector<SharedOutcome> update_requests;
   std::optional<Sequence> save_sequence;
@@ -44,6 +45,9 @@ struct OperationState {
   std::unique_ptr<MutationReplay> replay;  // Set once a pending mutation is applied.
 
   [[nodiscard]] bool has_missed() const { return !requests.empty() || !block_requests.empty(); }
+  [[nodiscard]] bool has_space_refusal() const {
+    return space_refusal_count != 0 || (space_request && space_request->error);
+  }
   [[nodiscard]] Result<void> check_block_requests() const {
     for (const SharedOutcome& request : block_requests) {
       if (request->error) {

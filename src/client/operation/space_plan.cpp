@@ -25,8 +25,11 @@ void SpacePlan::add_pages(uint64_t block_index, uint64_t end_offset) {
 void SpacePlan::add_write(const ByteRange& range) {
   for (uint64_t index = range.begin / kBlockBytes; index < get_block_count(range.end); ++index) {
     const Growth growth = compute_growth(index, range.end);
-    const uint64_t consumed_bytes =
-        std::min(growth.reserved_bytes, inode_.status.reserved_bytes() - consumed_bytes_);
+    // An overestimate would consume what other blocks need, so the grant pays for it.
+    const bool may_consume = growth.reserved_bytes != 0 &&
+                             (lengths_ != nullptr || blocks_.has_stored_length(inode_, index));
+    const uint64_t consumed_bytes = std::min(may_consume ? growth.reserved_bytes : 0,
+                                             inode_.status.reserved_bytes() - consumed_bytes_);
     consumed_bytes_ += consumed_bytes;
     charge_bytes_ += growth.size_bytes - consumed_bytes;
     const Growth pages = get_page_growth(index);
