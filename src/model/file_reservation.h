@@ -10,7 +10,7 @@
 
 namespace epochfs {
 
-inline constexpr int kMaxReservedRangeCount = 64;
+inline constexpr int kMaxReservedRangeCount = 1024;
 // Limit on the blocks of a ReadBlocksRequest with `omits_data`.
 inline constexpr uint64_t kMaxLengthQueryBlockCount = 4096;
 

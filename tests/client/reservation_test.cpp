@@ -1,6 +1,7 @@
 // What fallocate and reserved pages guarantee on a full file system.
 #include <algorithm>
 #include <array>
+#include <set>
 #include <string>
 
 #include "client/client_fixture.h"
@@ -179,6 +180,25 @@ TEST_P(Reservation, AmountIsWhatTheUnwrittenBlocksNeed) {
       block_count += contains_block(unwritten, index) && !contains_block(written, index) ? 1 : 0;
     }
     ASSERT_EQ(get_reserved_bytes(), block_count * get_block_cost(kBlockBytes).bytes) << count;
+  }
+}
+
+TEST_P(Reservation, AmountStaysExactWithMoreRangesThanListedHoles) {
+  constexpr uint64_t kBlockCount = 512;
+  SimulatedCluster cluster(
+      {.seed = GetParam(), .server_count = 1, .shard_count = 1, .edge_count = 0});
+  const std::array clients = {&add_writer(cluster, "/d"), &cluster.add_client()};
+  inode_id_ = clients[0]->create_file("/d/file").value();
+  ASSERT_OK(allocate_range(*clients[0], {0, kBlockCount * kBlockBytes}, {}));
+  std::set<uint64_t> released_indexes;
+  for (int count = 0; count < 4 * kMaxHoleCount; ++count) {
+    TestClient& client = *random_.draw_element(clients);
+    const uint64_t index = *released_indexes.insert(random_.draw_below(kBlockCount)).first;
+    const ByteRange range{index * kBlockBytes, (index + 1) * kBlockBytes};
+    ASSERT_OK(random_.draw_chance(80) ? allocate_range(client, range, kPunch)
+                                      : write_range(client, range));
+    ASSERT_EQ(client.get_attributes("/d/file").value().status.reserved_bytes(),
+              (kBlockCount - released_indexes.size()) * get_block_cost(kBlockBytes).bytes);
   }
 }
 

@@ -76,7 +76,6 @@ def test_stores_through_new_mappings_are_saved(start_cluster):
     for name, offsets in use_overdraft(cluster).items():
         data = (cluster.mounts[1] / name).read_bytes()
         assert [offset for offset in offsets if data[offset] == 0] == [], name
-        print(name, len(offsets))
     (cluster.mounts[0] / "filler").unlink()
     with (cluster.mounts[0] / "sparse-0").open("r+b") as file:
         assert len(file.read()) == 32 * BLOCK_BYTES

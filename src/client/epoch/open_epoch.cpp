@@ -84,7 +84,8 @@ PendingChange& OpenEpoch::record_change(Inode& inode) {
         .expected_session_id = version.session_id(),
         .expected_sequence = version.sequence(),
     });
-    size_bytes_ += kObjectChangeBytes + inode.status.holes().SpaceUsedExcludingSelfLong();
+    size_bytes_ += kObjectChangeBytes + inode.status.holes().SpaceUsedExcludingSelfLong() +
+                   inode.status.reserved_ranges().SpaceUsedExcludingSelfLong();
   }
   advance_version(inode.status, session_id_, accepted_sequence_);
   inode.last_change_sequence = accepted_sequence_;
