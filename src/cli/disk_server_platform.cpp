@@ -85,6 +85,8 @@ Result<server::ServerPlatform::Storage> DiskServerPlatform::open_storage(
       std::max(options_.cache_bytes / replica_count, kMinCacheBytesPerReplica) / 2;
   options.replica.flush_interval_bytes = budget.flush_interval_bytes;
   options.replica.max_log_bytes = budget.max_log_bytes;
+  options.replica.window_bytes = std::clamp(
+      budget.max_log_bytes / 4, options.replica.fragment_bytes, options.replica.window_bytes);
   const storage::StorageDirectoryOptions storage_options{
       .path = get_storage_path(options.shard_id),
       .store_memory_bytes = options.cache_bytes,

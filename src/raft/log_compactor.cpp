@@ -39,6 +39,13 @@ void LogCompactor::compact_log(const Leadership* leadership) {
   }
 }
 
+bool LogCompactor::has_flush_backlog(uint64_t last_index) const {
+  const ReplicaOptions& options = context_.get_options();
+  return context_.has_usable_store() &&
+         context_.get_log().get_range_bytes(flushed_position_.index, last_index) >=
+             std::max(options.max_log_bytes / 2, options.flush_interval_bytes);
+}
+
 void LogCompactor::start_flush_if_due() {
   const LogPosition position = context_.get_applied_position();
   const uint64_t interval_bytes = context_.get_options().flush_interval_bytes;
@@ -54,6 +61,7 @@ void LogCompactor::start_flush_if_due() {
     is_flushing_ = false;
     discardable_position_ = is_oversized ? position : flushed_position_;
     flushed_position_ = position;
+    on_flushed_();
   });
 }
 

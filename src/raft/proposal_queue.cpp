@@ -11,19 +11,22 @@ void ProposalQueue::add_proposal(proto::WriteBatch batch, Task on_committed, Tas
   new_proposals_.push_back({std::move(batch), std::move(on_committed), std::move(on_applied)});
 }
 
-void ProposalQueue::submit_proposals(Leadership& leadership) {
+void ProposalQueue::submit_proposals(Leadership& leadership,
+                                     absl::FunctionRef<bool()> is_log_full) {
   if (leadership.is_transferring()) {
     return;
   }
-  for (Proposal& proposal : new_proposals_) {
+  for (; !new_proposals_.empty(); new_proposals_.pop_front()) {
+    Proposal& proposal = new_proposals_.front();
     if (proposal.batch.writes().empty()) {
       proposal.round = leadership.request_round();
+    } else if (is_log_full()) {
+      return;
     } else {
       proposal.index = leadership.append_batch(encode_write_batch(proposal.batch));
     }
     submitted_proposals_.push_back(std::move(proposal));
   }
-  new_proposals_.clear();
 }
 
 std::optional<proto::WriteBatch> ProposalQueue::take_batch(uint64_t index) {

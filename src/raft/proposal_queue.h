@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -16,8 +18,9 @@ class ProposalQueue {
  public:
   // Either callback may be null.
   void add_proposal(proto::WriteBatch batch, Task on_committed, Task on_applied);
-  // Hands the new proposals to `leadership`, unless it is being transferred.
-  void submit_proposals(Leadership& leadership);
+  // Hands the new proposals to `leadership`, unless it is being transferred. It stops at the first
+  // batch with writes for which `is_log_full` returns true.
+  void submit_proposals(Leadership& leadership, absl::FunctionRef<bool()> is_log_full);
   // Returns the proposed batch that ends at `index`, which saves parsing it from the log.
   [[nodiscard]] std::optional<proto::WriteBatch> take_batch(uint64_t index);
   // Runs the callbacks that are due. They may add proposals.

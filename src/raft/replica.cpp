@@ -38,7 +38,7 @@ class RaftReplica final : public Replica {
         context_(std::move(options), log_, runtime.generate_random_number()),
         store_(runtime, context_, store),
         core_(context_),
-        compactor_(context_, store_),
+        compactor_(context_, store_, [this] { schedule_processing(); }),
         snapshot_sender_(context_, store_, [this] { schedule_processing(); }),
         snapshot_receiver_(context_, store_, [this] { schedule_processing(); }),
         tick_timer_(runtime) {
@@ -181,9 +181,11 @@ class RaftReplica final : public Replica {
   void process_changes() {
     Leadership* leadership = core_.get_leadership();
     if (leadership != nullptr && !snapshot_sender_.needs_write_pause()) {
-      proposals_.submit_proposals(*leadership);
+      proposals_.submit_proposals(
+          *leadership, [this] { return compactor_.has_flush_backlog(log_.get_last_index()); });
     }
-    context_.set_store_backlogged(store_.is_backlogged());
+    context_.set_store_backlogged(store_.is_backlogged() ||
+                                  compactor_.has_flush_backlog(store_.get_submitted_index()));
     core_.send_messages();
     if (leadership != nullptr && !context_.is_halted() && leadership->may_send_entries()) {
       schedule_processing();

@@ -20,8 +20,6 @@ constexpr double kMaxScarceBlobGarbageRatio = 0.05;
 constexpr uint64_t kScarceGainDivisor = 32;
 // One step rewrites at most this fraction of the blobs, whose old and new files coexist meanwhile.
 constexpr uint64_t kBlobStepDivisor = 8;
-// A writer waits for the compaction of at most this much, because a stalled leader hands over.
-constexpr uint64_t kMaxAwaitedTableBytes = 256 * kMiB;
 
 }  // namespace
 
@@ -29,9 +27,10 @@ rocksdb::Status GarbageCollector::collect_garbage(const CollectionLimits& limits
                                                   bool has_range_tombstones) {
   const std::scoped_lock lock(collection_mutex_);
   const bool is_idle = written_bytes_.exchange(0) <= kMaxIdleWrittenBytes;
-  if (!can_collect_garbage(limits.temporary_bytes)) {
+  if (has_snapshot() || !can_collect_garbage(limits.temporary_bytes)) {
     return rocksdb::Status::OK();
   }
+  has_collected_with_snapshot_ = false;
   const rocksdb::Status status =
       has_range_tombstones ? compact_all_tables(limits, 0) : apply_tombstones(limits);
   return status.ok() && (is_idle || limits.is_space_scarce) ? rewrite_oldest_blob_files(limits)
@@ -41,12 +40,11 @@ rocksdb::Status GarbageCollector::collect_garbage(const CollectionLimits& limits
 rocksdb::Status GarbageCollector::collect_overwritten_values(
     const std::function<bool()>& check_space_shortage,
     const std::function<uint64_t()>& get_temporary_bytes) {
-  if (get_property(Properties::kLiveSstFilesSize) >
-          std::min(kMaxAwaitedTableBytes, get_property(Properties::kLiveBlobFileSize)) ||
-      !check_space_shortage() || !can_collect_garbage(get_temporary_bytes())) {
+  if (!check_space_shortage() || !can_collect_garbage(get_temporary_bytes())) {
     return rocksdb::Status::OK();
   }
   const std::scoped_lock lock(collection_mutex_);
+  has_collected_with_snapshot_ = has_snapshot();
   // Only a compaction reveals that a blob was overwritten.
   rocksdb::Status status = compact_all_tables({}, 0, /*rewrites_last_level=*/false);
   for (uint64_t step_count = 0;
@@ -57,17 +55,18 @@ rocksdb::Status GarbageCollector::collect_overwritten_values(
   return status;
 }
 
-// A compaction that does not fit would block with the disk full. A snapshot retains the garbage.
+// A compaction that does not fit would block with the disk full.
 bool GarbageCollector::can_collect_garbage(uint64_t temporary_bytes) const {
-  return (get_property(Properties::kLiveSstFilesSize) <= temporary_bytes ||
-          estimate_compaction_bytes() <= temporary_bytes) &&
-         get_property(Properties::kNumSnapshots) == 0;
+  return get_property(Properties::kLiveSstFilesSize) <= temporary_bytes ||
+         estimate_compaction_bytes() <= temporary_bytes;
 }
+
+bool GarbageCollector::has_snapshot() const { return get_property(Properties::kNumSnapshots) != 0; }
 
 bool GarbageCollector::is_garbage_retained() const {
   const uint64_t garbage_bytes =
       (deletion_count_ * kAssumedBlobBytes) + get_property(Properties::kLiveBlobFileGarbageSize);
-  return get_property(Properties::kNumSnapshots) != 0 && garbage_bytes >= kMinCollectedBytes;
+  return has_snapshot() && (garbage_bytes >= kMinCollectedBytes || has_collected_with_snapshot_);
 }
 
 // Frees the blob files that become empty, and reveals the garbage in the others. Unless space is

@@ -31,8 +31,8 @@ class GarbageCollector {
   [[nodiscard]] rocksdb::Status collect_garbage(const CollectionLimits& limits,
                                                 bool has_range_tombstones);
   [[nodiscard]] bool is_garbage_retained() const;
-  // Frees space until `check_space_shortage` returns false or little garbage is left. It does
-  // nothing if the tables are too large for a writer to wait for their compaction. Thread-safe.
+  // Frees space until `check_space_shortage` returns false or little garbage is left. A snapshot
+  // retains only the values that it can read. Thread-safe.
   [[nodiscard]] rocksdb::Status collect_overwritten_values(
       const std::function<bool()>& check_space_shortage,
       const std::function<uint64_t()>& get_temporary_bytes);
@@ -41,6 +41,7 @@ class GarbageCollector {
 
  private:
   [[nodiscard]] bool can_collect_garbage(uint64_t temporary_bytes) const;
+  [[nodiscard]] bool has_snapshot() const;
   [[nodiscard]] rocksdb::Status apply_tombstones(const CollectionLimits& limits);
   [[nodiscard]] rocksdb::Status rewrite_oldest_blob_files(const CollectionLimits& limits);
   // Also rewrites this fraction of the blob files, oldest first.
@@ -59,6 +60,8 @@ class GarbageCollector {
   std::atomic<uint64_t> written_bytes_ = 0;  // Since the previous collection.
   // Since tombstones were last applied. An earlier process may have left some.
   std::atomic<uint64_t> deletion_count_ = 1;
+  // Of the last collection. No property counts the overwritten values that a snapshot retains.
+  std::atomic<bool> has_collected_with_snapshot_ = false;
 };
 
 }  // namespace epochfs::storage

@@ -187,6 +187,21 @@ class Database {
     abort_on_error(database_->Flush(options));
   }
 
+  // These bracket each scan of a snapshot.
+  void begin_snapshot_scan() const { ++snapshot_scan_count_; }
+  void end_snapshot_scan() const {
+    if (--snapshot_scan_count_ == 0) {
+      ++scan_generation_;
+    }
+  }
+  // A scan keeps the files that a compaction replaces. It ends without any write.
+  void wait_for_snapshot_scans() const {
+    const uint64_t generation = scan_generation_;
+    while (snapshot_scan_count_ != 0 && scan_generation_ == generation) {
+      std::this_thread::sleep_for(kBacklogPollInterval);
+    }
+  }
+
   // Returns whether range tombstones remain after the compactions so far.
   bool update_range_tombstone_state() {
     const std::scoped_lock lock(tombstone_mutex_);
@@ -217,6 +232,8 @@ class Database {
   std::function<void()> on_damage_;
   std::mutex tombstone_mutex_;  // Serializes the writers of `has_range_tombstones_`.
   std::atomic<bool> has_range_tombstones_;
+  mutable std::atomic<int> snapshot_scan_count_ = 0;
+  mutable std::atomic<uint64_t> scan_generation_ = 0;  // How often that count has returned to 0.
 };
 
 class RocksDbSnapshot final : public KeyValueReader {
@@ -233,7 +250,9 @@ class RocksDbSnapshot final : public KeyValueReader {
   }
   void scan_range(std::string_view begin, std::string_view end,
                   const KeyValueVisitor& visitor) const override {
+    database_->begin_snapshot_scan();
     database_->scan_range(options_, begin, end, visitor);
+    database_->end_snapshot_scan();
   }
 
  private:
@@ -260,12 +279,14 @@ class RocksDbStore final : public DiskStore {
 
   void apply_batch(const proto::WriteBatch& batch) override {
     rocksdb::WriteBatch writes(/*reserved_bytes=*/batch.ByteSizeLong() + kKiB);
+    uint64_t blob_bytes = 0;
     for (const proto::KeyValueWrite& write : batch.writes()) {
+      blob_bytes += write.value().size() >= kMinBlobBytes ? write.value().size() : 0;
       database_->abort_on_error(write.has_value() ? writes.Put(write.key(), write.value())
                                                   : writes.Delete(write.key()));
     }
     wait_for_compactions(writes.GetDataSize());
-    collect_garbage_in_shortage(writes.GetDataSize());
+    collect_garbage_in_shortage(blob_bytes);
     database_->write_without_log(writes);
     garbage_collector_.record_writes(
         writes.GetDataSize(),
@@ -305,16 +326,23 @@ class RocksDbStore final : public DiskStore {
     }
   }
 
-  // An overwrite needs no grant, so only this bounds the garbage that it leaves.
-  void collect_garbage_in_shortage(uint64_t write_bytes) {
-    uncollected_bytes_ += write_bytes;
+  // An overwrite needs no grant, so only this bounds the garbage that it leaves in blob files.
+  void collect_garbage_in_shortage(uint64_t blob_bytes) {
+    uncollected_bytes_ += blob_bytes;
     if (!check_space_shortage_ ||
         uncollected_bytes_ < std::max(get_temporary_bytes_() / 4, kBacklogCheckIntervalBytes)) {
       return;
     }
     uncollected_bytes_ = 0;
-    database_->abort_on_error(
-        garbage_collector_.collect_overwritten_values(check_space_shortage_, get_temporary_bytes_));
+    const auto wait_if_short_of_space = [this] {
+      const bool is_short = check_space_shortage_();
+      if (is_short) {
+        database_->wait_for_snapshot_scans();
+      }
+      return is_short;
+    };
+    database_->abort_on_error(garbage_collector_.collect_overwritten_values(wait_if_short_of_space,
+                                                                            get_temporary_bytes_));
   }
 
   void update_blob_garbage_collection() {

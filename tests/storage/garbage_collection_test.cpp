@@ -1,5 +1,10 @@
 #include <fmt/format.h>
 
+#include <atomic>
+#include <latch>
+#include <thread>
+
+#include "base/directory_size.h"
 #include "storage/disk_budget.h"
 #include "storage/file.h"
 #include "storage/rocksdb_store.h"
@@ -71,6 +76,74 @@ TEST_F(GarbageCollection, FreesValuesAlthoughTheTablesExceedTheTemporarySpace) {
   store_->collect_garbage({.temporary_bytes = kGiB, .is_space_scarce = true});
   erase_all_but_every_fourth_value();
   EXPECT_LT(collect_garbage(4 * kMiB, /*is_space_scarce=*/true), 6 * kMiB);
+}
+
+// The store has 16 MiB more than its live and retained values need, and its writer must collect
+// when half of that is left.
+class OverwriteCollection : public GarbageCollection {
+ protected:
+  OverwriteCollection() {
+    store_.reset();
+    store_ = get_or_abort(open_rocksdb_store(
+        directory_, {.memory_bytes = 4 * kMiB,
+                     .blob_file_bytes = kMiB,
+                     .compaction_bytes = kMiB,
+                     .get_temporary_bytes = [] { return 8 * kMiB; },
+                     .check_space_shortage =
+                         [this] {
+                           return is_short_ = measure_allocated_bytes(directory_) + (8 * kMiB) >
+                                              limit_bytes_;
+                         }}));
+  }
+
+  void overwrite_values() {
+    for (int count = 0; count < 768; ++count) {
+      const std::string key = fmt::format("{:03}", world.get_random().draw_below(256));
+      records_[key] = make_random_bytes(world.get_random(), 64 * kKiB);
+      store_->apply_batch(make_batch({{key, records_[key]}}));
+      ASSERT_LE(measure_allocated_bytes(directory_), limit_bytes_) << count;
+    }
+    EXPECT_TRUE(read_range(*store_) == records_);
+  }
+
+  uint64_t limit_bytes_ = 48 * kMiB;
+  std::atomic<bool> is_short_ = false;
+};
+
+TEST_F(OverwriteCollection, BoundsTheGarbageBesideASnapshot) {
+  const auto snapshot = store_->create_snapshot();
+  const RecordMap old_records = records_;
+  overwrite_values();
+  EXPECT_TRUE(read_range(*snapshot) == old_records);
+}
+
+TEST_F(OverwriteCollection, WaitsForAScanThatKeepsTheFiles) {
+  limit_bytes_ = 32 * kMiB;
+  std::latch scan_start(1);
+  const std::jthread scanner(
+      [&, snapshot = store_->create_snapshot()](const std::stop_token& token) {
+        snapshot->scan_range("", "", [&](std::string_view, std::string_view) {
+          scan_start.count_down();
+          while (!is_short_ && !token.stop_requested()) {
+            std::this_thread::sleep_for(std::chrono::milliseconds(10));
+          }
+          std::this_thread::sleep_for(std::chrono::seconds(1));
+          return false;
+        });
+      });
+  scan_start.wait();
+  overwrite_values();
+}
+
+TEST_F(OverwriteCollection, BoundsTheGarbageIfTheTablesExceedTheBlobs) {
+  limit_bytes_ = 72 * kMiB;
+  for (int index = 0; index < 10240; ++index) {
+    const std::string key = fmt::format("table/{:05}", index);
+    records_[key] = make_random_bytes(world.get_random(), 4 * kKiB);
+    store_->apply_batch(make_batch({{key, records_[key]}}));
+  }
+  store_->collect_garbage({.temporary_bytes = kGiB, .is_space_scarce = true});
+  overwrite_values();
 }
 
 TEST(DiskBudget, LogsFitInTheReserve) {
