@@ -13,8 +13,13 @@ constexpr uint64_t kEvictionDivisor = 16;
 }  // namespace
 
 void MemoryGovernor::enforce_limits(const std::function<bool(InodeId)>& is_needed) {
-  blocks_.evict_blocks(context_.get_data_limit_bytes(),
-                       pipeline_.get_backlog().get_sealed_sequence());
+  const uint64_t data_limit_bytes = context_.get_data_limit_bytes();
+  blocks_.evict_blocks(data_limit_bytes, pipeline_.get_backlog().get_sealed_sequence());
+  // The open epoch keeps a whole block in memory for a write of any size.
+  if (blocks_.get_memory_bytes() > data_limit_bytes) {
+    pipeline_.seal_epoch();
+    blocks_.evict_blocks(data_limit_bytes, pipeline_.get_backlog().get_sealed_sequence());
+  }
   cache_.pack_idle_objects();
   if (pushout_sequence_ > pipeline_.get_committed_sequence()) {
     if (cache_.get_memory_bytes() <= next_eviction_bytes_) {

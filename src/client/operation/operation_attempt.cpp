@@ -252,6 +252,10 @@ Result<LeaseCheck> OperationAttempt::begin_write(InodeId file_id, bool is_write_
   }
   if (session_ != nullptr && !session_->memory.has_capacity()) {
     PROBE("client.writer_waits_for_memory");
+    if (session_->pipeline.has_capacity()) {
+      // The metadata cache is full. Its eviction would spare the directory that this call enlarges.
+      state_.lease_needs.needs.clear();
+    }
     return wait_in_queue(conditions_.memory);
   }
   return begin_read();
