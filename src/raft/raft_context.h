@@ -90,7 +90,10 @@ class RaftContext {
   [[nodiscard]] bool is_shutting_down() const { return is_stopping_; }
   // A member whose store has stalled acts like a stopping one until the store continues.
   void set_store_stalled(bool is_stalled) { is_store_stalled_ = is_stalled; }
-  [[nodiscard]] bool is_stopping() const { return is_stopping_ || is_store_stalled_; }
+  void set_placement_outdated(bool is_outdated) { is_placement_outdated_ = is_outdated; }
+  [[nodiscard]] bool is_stopping() const {
+    return is_stopping_ || is_store_stalled_ || is_placement_outdated_;
+  }
 
   // While the store is backlogged, a follower acknowledges no further entry, which bounds its log.
   void set_store_backlogged(bool is_backlogged) { is_store_backlogged_ = is_backlogged; }
@@ -138,6 +141,7 @@ class RaftContext {
   bool is_halted_ = false;
   bool is_stopping_ = false;
   bool is_store_stalled_ = false;
+  bool is_placement_outdated_ = false;
   bool is_store_backlogged_ = false;
   RaftEffects effects_;
 };

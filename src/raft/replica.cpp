@@ -105,6 +105,10 @@ class RaftReplica final : public Replica {
 
   void suspect_peer(ServerId peer_id) override { core_.suspect_peer(peer_id); }
 
+  void set_placement_outdated(bool is_outdated) override {
+    context_.set_placement_outdated(is_outdated);
+  }
+
   void begin_shutdown() override {
     context_.begin_shutdown();
     if (Leadership* leadership = core_.get_leadership()) {

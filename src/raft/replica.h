@@ -82,6 +82,8 @@ class Replica {
   virtual void suspect_peer(ServerId peer_id) = 0;
   // Hands the leadership to a healthy voter, if there is one, and never campaigns again.
   virtual void begin_shutdown() = 0;
+  // The same while `is_outdated`, because only a leader that gets the placement can apply it.
+  virtual void set_placement_outdated(bool is_outdated) = 0;
   [[nodiscard]] virtual bool is_transferring_leadership() const = 0;
 
   // Sets the fields that describe the replication.

@@ -66,6 +66,7 @@ class ShardNode {
       const std::vector<ServerId>& server_ids) = 0;
   [[nodiscard]] virtual std::vector<ServerId> get_awaited_server_ids() const = 0;
   virtual void begin_shutdown() = 0;
+  virtual void set_placement_outdated(bool is_outdated) = 0;
   [[nodiscard]] virtual bool is_transferring_leadership() const = 0;
   // Includes the waiters and sessions. Absent unless this replica leads.
   [[nodiscard]] virtual std::optional<proto::ShardStatus> get_leader_status() const = 0;

@@ -39,7 +39,6 @@ void ServerHost::visit_replicas(absl::FunctionRef<void(ShardId, ShardNode&)> vis
 }
 
 // A restart must find the addresses of every replica's peers, so the map is stored before its use.
-// The sender repeats a map that could not be stored.
 void ServerHost::adopt_map(proto::ClusterMap map, std::optional<ServerId> peer_id) {
   const std::scoped_lock lock(mutex_);
   if (map.version() <= options_.cluster_map.version() || have_diverged(map, options_.cluster_map)) {
@@ -51,8 +50,16 @@ void ServerHost::adopt_map(proto::ClusterMap map, std::optional<ServerId> peer_i
     return;
   }
   map = apply_cluster_file(std::move(map), options_.file_map);
-  if (const Result<void> result = platform_.store_map(map); !result) {
+  const Result<void> result = platform_.store_map(map);
+  for (auto& element : slots_) {
+    if (ShardNode* replica = element.second.replica.get()) {
+      platform_.run_on_shard(element.first,
+                             [&](Runtime&) { replica->set_placement_outdated(!result); });
+    }
+  }
+  if (!result) {
     spdlog::error("cannot store map_version={}: {}", map.version(), result.error().message);
+    schedule_map_retry(std::move(map));
     return;
   }
   if (contains_server(map.removed_server_ids(), options_.server_id)) {
@@ -73,6 +80,21 @@ bool ServerHost::confirm_history(const proto::ClusterMap& map, ServerId peer_id)
   };
   return std::ranges::count_if(list_host_ids(placement), has_history) >
          placement.server_ids_size() / 2;
+}
+
+// If no server could store the map, no leader may be left to repeat it.
+void ServerHost::schedule_map_retry(proto::ClusterMap map) {
+  if (std::exchange(is_map_retry_scheduled_, true)) {
+    return;
+  }
+  platform_.post_task(
+      [this, map = std::move(map)] {
+        std::unique_lock lock(mutex_);
+        is_map_retry_scheduled_ = false;
+        lock.unlock();
+        adopt_map(map, /*peer_id=*/std::nullopt);
+      },
+      kRetryDelay);
 }
 
 void ServerHost::update_nodes_until_success() {

@@ -62,6 +62,7 @@ class ServerHost {
   // Records the offer. Returns whether a majority of the root shard's servers would then have the
   // history of `map`.
   bool confirm_history(const proto::ClusterMap& map, ServerId peer_id);
+  void schedule_map_retry(proto::ClusterMap map);
   void update_nodes_until_success();
   // Continues after an error, and returns the first.
   Result<void> update_nodes();
@@ -74,6 +75,7 @@ class ServerHost {
   std::map<ShardId, Slot> slots_;
   std::map<ServerId, proto::ClusterMap> offered_maps_;  // Only until the server has a map.
   bool is_retry_scheduled_ = false;
+  bool is_map_retry_scheduled_ = false;
 };
 
 }  // namespace epochfs::server

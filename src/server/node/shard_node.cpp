@@ -144,6 +144,9 @@ class RoutingShardNode final : public ShardNode {
     return replica_->get_awaited_server_ids();
   }
   void begin_shutdown() override { replica_->begin_shutdown(); }
+  void set_placement_outdated(bool is_outdated) override {
+    replica_->set_placement_outdated(is_outdated);
+  }
   [[nodiscard]] bool is_transferring_leadership() const override {
     return replica_->is_transferring_leadership();
   }
