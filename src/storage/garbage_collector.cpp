@@ -23,6 +23,16 @@ constexpr uint64_t kBlobStepDivisor = 8;
 
 }  // namespace
 
+GarbageCollector::GarbageCollector(rocksdb::DB& database)
+    : database_(database), compaction_bytes_(database.GetOptions().max_compaction_bytes) {
+  // The first read of an unreadable table reports its error.
+  if (rocksdb::TablePropertiesCollection tables; database.GetPropertiesOfAllTables(&tables).ok()) {
+    for (const auto& [name, table] : tables) {
+      deletion_count_ += table == nullptr ? 0 : table->num_deletions;
+    }
+  }
+}
+
 rocksdb::Status GarbageCollector::collect_garbage(const CollectionLimits& limits,
                                                   bool has_range_tombstones) {
   const std::scoped_lock lock(collection_mutex_);
@@ -81,10 +91,11 @@ rocksdb::Status GarbageCollector::apply_tombstones(const CollectionLimits& limit
     return rocksdb::Status::OK();
   }
   PROBE("storage.tombstones_applied");
-  deletion_count_ -= deletion_count;
   // A large store rewrites only the tables of its last level that newer ones overlap.
-  return compact_all_tables(limits, 0,
-                            get_property(Properties::kLiveSstFilesSize) <= 2 * compaction_bytes_);
+  const rocksdb::Status status = compact_all_tables(
+      limits, 0, get_property(Properties::kLiveSstFilesSize) <= 2 * compaction_bytes_);
+  deletion_count_ -= limits.stop_token.stop_requested() ? 0 : deletion_count;
+  return status;
 }
 
 rocksdb::Status GarbageCollector::rewrite_oldest_blob_files(const CollectionLimits& limits) {

@@ -18,8 +18,7 @@ class GarbageCollector {
   // Blob garbage is collected only above this share of the blob files, unless space is scarce.
   static constexpr double kMaxBlobGarbageRatio = 0.25;
 
-  explicit GarbageCollector(rocksdb::DB& database)
-      : database_(database), compaction_bytes_(database.GetOptions().max_compaction_bytes) {}
+  explicit GarbageCollector(rocksdb::DB& database);
 
   // Thread-safe.
   void record_writes(uint64_t size_bytes, uint64_t deletion_count) {
@@ -58,7 +57,8 @@ class GarbageCollector {
   std::mutex collection_mutex_;      // Two collections would need twice the temporary space.
   const uint64_t compaction_bytes_;  // See RocksDbStoreOptions.
   std::atomic<uint64_t> written_bytes_ = 0;  // Since the previous collection.
-  // Since tombstones were last applied. An earlier process may have left some.
+  // Since tombstones were last applied. It is never 0 at first, because an earlier process may
+  // also have left overwritten values.
   std::atomic<uint64_t> deletion_count_ = 1;
   // Of the last collection. No property counts the overwritten values that a snapshot retains.
   std::atomic<bool> has_collected_with_snapshot_ = false;

@@ -62,6 +62,22 @@ TEST_F(GarbageCollection, FreesInterleavedValuesWithoutFurtherWrites) {
   EXPECT_LT(collect_garbage(kMiB), 6 * kMiB);
 }
 
+TEST_F(GarbageCollection, FreesValuesThatWereErasedBeforeARestart) {
+  erase_all_but_every_fourth_value();
+  store_->flush_batches();
+  store_.reset();
+  store_ = get_or_abort(open_rocksdb_store(directory_, {.blob_file_bytes = kMiB}));
+  EXPECT_LT(collect_garbage(kMiB), 6 * kMiB);
+}
+
+TEST_F(GarbageCollection, RepeatsACancelledCollection) {
+  erase_all_but_every_fourth_value();
+  const std::stop_source stop_source;
+  stop_source.request_stop();
+  store_->collect_garbage({.temporary_bytes = kMiB, .stop_token = stop_source.get_token()});
+  EXPECT_LT(collect_garbage(kMiB), 6 * kMiB);
+}
+
 TEST_F(GarbageCollection, CopiesNoFileThatExceedsTheTemporarySpace) {
   erase_all_but_every_fourth_value();
   EXPECT_GT(collect_garbage(128 * kKiB), 15 * kMiB);
