@@ -85,8 +85,6 @@ rocksdb::Options make_database_options(uint64_t memory_bytes) {
   // All stores of a process share the thread pools and the limit on file descriptors.
   options.max_background_jobs =
       static_cast<int>(std::clamp(std::thread::hardware_concurrency(), 2U, 8U));
-  // Requests go before compactions when the CPUs are busy.
-  options.env->LowerThreadPoolCPUPriority(rocksdb::Env::LOW, rocksdb::CpuPriority::kLow);
   options.max_open_files = 256;
   options.max_file_opening_threads = 1;
   // Preallocation would take tens of megabytes for each empty store.
