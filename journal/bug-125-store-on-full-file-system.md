@@ -14,26 +14,40 @@ A plain read filled the page without space, and the store preceded its drop.
 
 ## Fix
 
-That read fails with `ENOSPC` if the reader, or a process that opened the file with `O_RDWR`, has mapped
-the page for writing. Other reads of holes succeed. If a store still precedes the drop, its write-back
-gets space from an overdraft of 4 MiB per shard, out of the servers' reserve.
+The write-back of such a store overdraws the shard's allowance, out of the servers' reserve. No store is discarded for
+lack of space:
+
+- Until a shard has overdrawn 4 MiB, each of its replies gives the session a credit of 4 MiB, which other sessions
+  cannot take. A new leader assumes that every session has it.
+- A mount delays a fill without space while 1 MiB of such pages are not yet dropped and written back. Extensions
+  without space may expose another 1 MiB. So it learns of an exhausted overdraft before it can exceed its credit.
+- From 2 MiB of overdraft on, it refuses such a fill if `/proc` shows a writable mapping of the page. From 4 MiB on it
+  refuses all. Reads alone use no overdraft.
 
 ## Tests
 
-`tests/reproducers/programs/known_store_on_full_file_system_discarded.py` passes, also with
-`--new-mapping`. With `--read-only` it keeps the promise that the read succeeds as an expected failure.
+`tests/reproducers/programs/known_store_on_full_file_system_discarded.py` passes, also with `--new-mapping` and
+`--read-only`. `test_stores_through_new_mappings_are_saved` in `tests/cluster/test_mappings_without_space.py` failed
+before the credits and passed with them. `StoreOverdraft` in `tests/client/space_request_test.cpp` checks the credits.
+The kernel model no longer excuses this loss.
 
 ## Cost
 
-That `ENOSPC`. A shard can exceed its allowance by 4 MiB, which `fsck` accepts. `SpaceRequest` and
-`SpaceReply` have one more field each. The overdraft needs format version 3.
+A shard can exceed its allowance by 4 MiB, plus up to 4 MiB for each session and leader. It records the amount, which
+`fsck` accepts. `SpaceRequest`, `SpaceReply` and `ShardSpaceRecord` have one more field each, and need format version 3.
+Such a write-back needs the servers, so a cut that outlasts the lease discards its unsaved store with an error.
 
 ## Failed attempts
 
-Relying on the overdraft alone let every read succeed, but 100 concurrent readers outran it (bugs 518 and
-519).
+One shared overdraft without a limit on the fills let 100 concurrent readers outrun it (bug 518). Refusing every read
+of a mapped hole broke the promise that reads succeed, and missed the mappings that followed the read.
 
 ## What remains
 
-That `ENOSPC`: `fuse_page_mkwrite` sends no request, so a page that can be read can also be changed.
-Stores through newer mappings are discarded with an error once the overdraft is used.
+After stores have used that much overdraft, a read of a hole fails with `ENOSPC` if its mount has the file open with
+`O_RDWR`, until space is freed. `test_read_of_a_hole_succeeds_after_stores` is the expected failure.
+
+No daemon can avoid both that error and the loss. `filemap_read` copies only from a page that is up to date, and the
+reply unlocks that page. Another thread can then map it and store before an invalidation gets its lock, because
+`fuse_file_mmap` and `fuse_page_mkwrite` send no request (Linux 6.1, fs/fuse/file.c). So each successful read can need
+a page of space, and a disk is finite.

@@ -20,7 +20,7 @@ times.
 - `SpacePlan` is the one accounting of pages, writes and removals. Growth consumes the reservation only within its
   ranges.
 
-These cases still have an amount that other writes to the same file can consume: the gaps between more than 64
+These cases still have an amount that other writes to the same file can consume: the gaps between more than 1,024
 separate ranges, and a reservation that an earlier release has made. While mounts of an earlier release run, a range
 that one of them adds to a reservation with offsets is not protected for newer mounts.
 

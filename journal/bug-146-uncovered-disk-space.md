@@ -1,10 +1,8 @@
 # Bug 146: patches and compaction use space that no grant or --disk-limit covers
 
-Status: partly fixed.
+Status: fixed.
 
-## Found by
-
-An independent tester (a model).
+Found by an independent tester (a model).
 
 ## Symptom
 
@@ -12,7 +10,8 @@ Random overwrites at 80% usage reached 389 MiB plus 50 MiB of ballast under `--d
 
 ## Cause
 
-The disk monitor saw only the real free space, and an overwrite needs no grant.
+The disk monitor saw only the real free space, and an overwrite needs no grant. The batches in flight took up to
+32 MiB of the Raft log, whatever the limit.
 
 ## Fix
 
@@ -20,21 +19,20 @@ A server with a limit measures its directory. The headroom for grants, the scarc
 and its temporary space all end at the limit. [Bug 271](bug-271-compaction-fills-disk.md) bounds the compactions, and
 [bug 369](bug-369-overwrites-fill-disk.md) the garbage.
 
-## Open
-
-The batches in flight took up to 32 MiB of the Raft log, whatever the limit. A limit of about 100 MiB per replica or
-less has no room for that. The limit of bug 369 applies too.
+While half of a replica's log budget is not flushed to its store, a leader appends no batch and a follower acknowledges
+none. The window of unacknowledged entries is at most a quarter of that budget, but at least 1 MiB.
 
 ## Failed attempts
 
-Scaling the window by which the store may lag from 16 to 2.5 MiB did not shrink the log. Charging patches to grants
-would make overwrites fail on a full file system, and with them the rollback of SQLite.
+Scaling the window alone did not shrink the leader's log. Charging patches to grants would make overwrites fail on a
+full file system, and with them the rollback of SQLite.
 
 ## Tests
 
-`tests/reproducers/core/overwrites_exceed_disk_limit.py` has a limit of 80 MiB. Its peak was 103 MiB before the last
-fix, and 77 to 81 MiB with it, so it remains an expected failure that is a race.
+`tests/reproducers/core/overwrites_exceed_disk_limit.py` has a limit of 80 MiB. Its peak was 77 to 81 MiB before the
+log was bounded, and 65 MiB in each run since.
 
 ## Cost
 
-Measuring takes about 5% of one thread.
+Measuring takes about 5% of one thread. On a small disk, commits wait for the store's flushes. With 8 GiB or more per
+replica, that takes 256 MiB of unflushed log.

@@ -22,4 +22,4 @@ None.
 
 ## What remains
 
-A mapped page that is stored only in part; see [bug 125](bug-125-store-on-full-file-system.md).
+A page that is stored only in part, once stores have used the overdraft; see [bug 125](bug-125-store-on-full-file-system.md).

@@ -1,6 +1,6 @@
 # Bug 352: replacing preallocated files fills a server's disk for good
 
-Status: partly fixed.
+Status: fixed.
 
 ## Found by
 

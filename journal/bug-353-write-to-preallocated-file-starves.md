@@ -1,6 +1,6 @@
 # Bug 353: a write to a preallocated file starves
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -14,14 +14,15 @@ It loaded every block to learn its length, and each append outdated them.
 
 ## Fix
 
-It asks only for the lengths. It still loads the blocks if the file changed during that round trip, so it can then
-starve.
+It asks only for the lengths, and never loads those blocks. After three outdated replies the grant pays for each block
+of unknown length, and the reservation is not consumed. Only after a refusal of that grant does it ask until a reply is
+current. The file system is then full, which ends the appends.
 
 ## Tests
 
-`tests/reproducers/history/write_to_preallocated_file_starves.py` failed before the fix, and passed in one run with
-it.
+`tests/reproducers/history/write_to_preallocated_file_starves.py` passes. `OverwriteCompletesBesideAppendsOnASlowLink`
+in `tests/client/reservation_test.cpp` outdates every reply. It failed before the last fix and passes with it.
 
 ## Cost
 
-None.
+If such a block was short or an unlisted hole, its part of the reservation stays charged until a truncation or deletion.

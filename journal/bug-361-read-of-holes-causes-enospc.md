@@ -10,21 +10,26 @@ Found by an independent tester (a model).
 
 ## Cause
 
-By the tester's reading, the shard's refusal overtakes the release of the mount's own reserved pages.
+A shard recalls the space that the requester's own pages hold, but its refusal overtakes their release.
 
 ## Fix
 
-After its first refusal, an operation waits until the mount has released the space of its pages.
+After each refusal, every call waits for the releases that have started. The release of a write's own file passes that
+write as a stalled resize. A page fault waits once, and then asks again. Three requests do not wait, because a release
+can depend on them: a write-back, which has its space, a truncation, which can use the overdraft, and a fill while its
+file has a resize.
 
 ## Tests
 
-`tests/reproducers/data/read_of_holes_causes_enospc_on_own_mount.py` failed before and passed after, in
-one run each. It also passes with `--write`.
+`tests/reproducers/data/read_of_holes_causes_enospc_on_own_mount.py` passes. Three of the five cases of
+`test_cached_holes_release_their_space` in `tests/cluster/test_mappings_without_space.py` failed before the last fix,
+and all pass with it. No wait hung in 4,000 seeds of the kernel model that all had a capacity of 512 KiB.
 
 ## Cost
 
-Such a call waits for the write-back of the mount's mapped pages.
+Such a call waits for the write-back of the mount's mapped pages, and 1 to 2 s if its own file holds space.
 
 ## What remains
 
-A call on a file that has reserved pages itself; see [bug 422](bug-422-fill-waits-for-held-space.md).
+By the code, a page fault can get an early `SIGBUS` if a `write` or truncation of its file is in progress during each
+of its refusals. It cannot wait then; see [bug 422](bug-422-fill-waits-for-held-space.md).

@@ -1,10 +1,8 @@
 # Bug 369: overwrites fill a server's disk for good
 
-Status: partly fixed.
+Status: fixed.
 
-## Found by
-
-An independent tester (a model).
+Found by an independent tester (a model).
 
 ## Symptom
 
@@ -18,18 +16,20 @@ a compaction, and on the full disk none fitted.
 ## Fix
 
 Below a quarter of the disk, and at most 1 GiB, of usable space, the thread that writes a store collects garbage
-itself, each time that it has written a quarter of the temporary space. Commits wait for it.
+itself, each time that its blobs reach a quarter of the temporary space. Commits wait for it.
 
-## Limit
-
-The writer does not collect while a snapshot is open, or if the store's tables exceed its blobs or 256 MiB. Such a
-store has only the background collector.
+It does so for tables of any size, and beside a snapshot, which retains only the values that it can read. A running
+scan of a snapshot keeps all replaced files, so the writer first waits for its end. Compactions no longer have the
+lowest CPU priority: with it, one storage test took 72 s on a busy machine.
 
 ## Tests
 
-`tests/reproducers/core/overwrites_fill_disk.py` failed before the fix, and passed in 3 of 3 runs with it. Variants
-with writes of 1 to 64 KiB, four shards, 30% usage or a repeated `fsck` kept over 20 MiB free in all samples.
+`tests/reproducers/core/overwrites_fill_disk.py` failed before the first fix, and passed in each run since. The three
+`OverwriteCollection` tests in `tests/storage/garbage_collection_test.cpp` cover a snapshot, a scan and large tables.
+They failed before the last fix. No store of more than a few hundred MiB was tested.
 
 ## Cost
 
 Writes to a nearly full disk are slower: about 10 MiB/s in place of 50 with an 80 MiB limit on an overloaded machine.
+There they can also wait for the scan of an `fsck` or the compaction of all tables, and after 10 s the leader hands
+over. On busy CPUs, compactions compete with requests.

@@ -11,7 +11,7 @@ space. That waited for a refresh, which slept on the page of the fill.
 
 ## Fix
 
-Only a write or `fallocate` of a file without reserved pages waits.
+A fill does not wait while its file has a resize.
 
 ## Tests
 
@@ -19,4 +19,4 @@ Seeds 6000000338 and 6000000750 failed before and passed after.
 
 ## Cost
 
-A call on a file with reserved pages can still get the early `ENOSPC` of that bug.
+Such a fill can still get the early `ENOSPC` of that bug.

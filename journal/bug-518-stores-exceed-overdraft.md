@@ -11,7 +11,7 @@ succeed while half of the overdraft was left.
 
 ## Fix
 
-Such a read fails again.
+A mount limits its fills without space to what its credit covers; see bug 125.
 
 ## Tests
 

@@ -11,7 +11,7 @@ overdraft was used.
 
 ## Fix
 
-It was undone.
+Known mappings can use only half of the overdraft. Bug 125 describes what happens once others have used the rest.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 532: a read of holes makes a creation fail with ENOSPC
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -10,13 +10,17 @@ Found by an independent tester (a model).
 
 ## Cause
 
-As in bug 361, the mount's cached holes hold the space. Only writes and `fallocate` wait for its release.
+As in [bug 361](bug-361-read-of-holes-causes-enospc.md). Only writes and `fallocate` waited for the held space.
 
 ## Fix
 
-None tried since the wait in all calls caused bug 422.
+The wait is part of `wait_for_space`, which every call uses.
 
 ## Tests
 
-`tests/reproducers/data/read_of_holes_fails_creations.py` is an expected failure. It is a race: it failed twice and
-passed once.
+`tests/reproducers/data/read_of_holes_fails_creations.py` is a race. It failed in two of three runs before the fix, and
+passed in all runs with it. The case `set_extended_attributes` of bug 361's test failed before and passes now.
+
+## Cost
+
+That of bug 361.
