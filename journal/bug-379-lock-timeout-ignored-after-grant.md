@@ -1,6 +1,6 @@
 # Bug 379: a lock call ignores its timeout during a cut
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -15,14 +15,15 @@ After the grant, the call waited for the file's lease to confirm the size, and n
 
 ## Fix
 
-Deleting the wait failed: it caused bugs 502 and 503. After 500 ms, a handled signal now unlocks the range and
-gives `EINTR`. If the range already had a lock of this mount, an unlock might not restore it, so the call still
-waits.
+Deleting the wait failed: it caused bugs 502 and 503. An unlock after a signal could not restore a shared lock that the call had
+upgraded. The lock is now [provisional](bug-517-lock-waiter-counts-as-holder.md) during the wait. After 500 ms, a
+handled signal removes it and gives `EINTR`, and the earlier locks stay.
 
 ## Tests
 
 `tests/reproducers/programs/lock_timeout_ignored_after_grant.py` failed before the fix, and passed in one run with
-it. The scripts of bugs 65, 305 and 364 passed too.
+it. The scripts of bugs 65, 305 and 364 passed too. `test_a_signal_undoes_an_upgrade_that_waits_for_the_size`
+timed out without provisional locks, and passes.
 
 ## Cost
 

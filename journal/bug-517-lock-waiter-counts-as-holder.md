@@ -1,6 +1,6 @@
 # Bug 517: a lock call that never returned counts as a lost lock
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -14,8 +14,14 @@ The lock is granted before the call confirms the file's size, and the session ex
 
 ## Fix
 
-None tried.
+During that wait the lock is *provisional*. It excludes other owners, but replaces no lock of its own owner, and
+is not lost with the session. The call acquires it again in the next one.
 
 ## Tests
 
-`tests/reproducers/programs/lock_waiter_counts_as_holder_after_expiry.py` is an expected failure.
+`tests/reproducers/programs/lock_waiter_counts_as_holder_after_expiry.py` was an expected failure, and passed in one
+run with the fix.
+
+## Cost
+
+None.

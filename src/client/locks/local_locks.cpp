@@ -6,13 +6,22 @@
 namespace epochfs::client {
 
 Result<bool> LocalLocks::assign_lock(const FileLock& lock) {
+  const auto is_same_call = [&](const FileLock& held) {
+    return held.is_provisional && held.call_id == lock.call_id;
+  };
+  if (lock.is_provisional && lock.range.mode == proto::LOCK_MODE_NONE) {
+    return std::erase_if(locks_, is_same_call) != 0;
+  }
   const auto& [begin_offset, end_offset, mode] = lock.range;
   FileLock merged = lock;
   bool is_weakened = false;
   std::vector<FileLock> locks;
   for (const FileLock& held : locks_) {
-    if (held.owner_id != lock.owner_id || held.range.end_offset < begin_offset ||
-        end_offset < held.range.begin_offset) {
+    if (is_same_call(held)) {
+      continue;
+    }
+    if (held.owner_id != lock.owner_id || held.is_provisional || lock.is_provisional ||
+        held.range.end_offset < begin_offset || end_offset < held.range.begin_offset) {
       locks.push_back(held);
     } else if (held.range.mode == mode) {
       merged.range.begin_offset = std::min(merged.range.begin_offset, held.range.begin_offset);
@@ -30,7 +39,8 @@ Result<bool> LocalLocks::assign_lock(const FileLock& lock) {
   if (mode != proto::LOCK_MODE_NONE) {
     locks.push_back(merged);
   }
-  if (locks.size() > kMaxLockCount) {
+  if (std::cmp_greater(std::ranges::count(locks, lock.is_provisional, &FileLock::is_provisional),
+                       kMaxLockCount)) {
     return make_error(std::errc::no_lock_available, "inode_id={} would have more than {} locks",
                       lock.target.inode_id, kMaxLockCount);
   }

@@ -16,7 +16,7 @@ class LocalLocks {
 
   // Replaces the owner's locks within `lock.range`, whose mode may be NONE, and merges adjacent
   // ones of one mode. Returns whether that weakened a lock. Fails with ENOLCK, and changes nothing,
-  // if the result would exceed kMaxLockCount.
+  // if the result would exceed kMaxLockCount, which applies to the provisional locks separately.
   Result<bool> assign_lock(const FileLock& lock);
   // Returns whether there was a lock to remove.
   bool remove_file_handle(uint64_t file_handle);

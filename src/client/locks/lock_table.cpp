@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::array kLockFamilies = {proto::LOCK_FAMILY_FCNTL, proto::LOCK_FAMILY_FLOCK,
                                       proto::LOCK_FAMILY_EXECUTION};
-static_assert(2 * LocalLocks::kMaxLockCount <= kMaxRetainedLockRangeCount);
+static_assert(4 * LocalLocks::kMaxLockCount <= kMaxRetainedLockRangeCount);
 // Each request lists all ranges of its file, so further changes wait and then share one request.
 // The shard leaves only the latest request unanswered.
 constexpr size_t kMaxUnansweredRequestCount = 8;
@@ -52,7 +52,7 @@ Result<std::optional<FileLock>> LockTable::lock_range(const FileLock& lock, Lock
   }
   if (lock.target.family == proto::LOCK_FAMILY_FLOCK && action != LockAction::kTest) {
     // flock(2) gives up a shared lock before it converts it, so two conversions cannot deadlock.
-    RETURN_IF_ERROR(unlock_range(lock));
+    RETURN_IF_ERROR(unlock_range({.target = lock.target, .owner_id = lock.owner_id}));
   }
   if (!conflict && (claim || action != LockAction::kWait || !is_behind_claim(file, lock.range))) {
     return wait_for_claim(file, lock, action, claim);
@@ -142,7 +142,9 @@ std::vector<uint64_t> LockTable::list_file_handles() const {
       continue;
     }
     for (const FileLock& lock : file.locks.get_locks()) {
-      file_handles.push_back(lock.file_handle);
+      if (!lock.is_provisional) {
+        file_handles.push_back(lock.file_handle);
+      }
     }
   }
   return file_handles;

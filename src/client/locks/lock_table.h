@@ -52,7 +52,7 @@ class LockTable {
   [[nodiscard]] WaitQueue& get_wait_queue(const FileLock& lock, LockClaim* claim,
                                           TimePoint start_time);
   [[nodiscard]] std::optional<FileLock> find_local_conflict(const FileLock& lock) const;
-  // Returns the handle of each flock and fcntl lock.
+  // Returns the handle of each flock and fcntl lock that is not provisional.
   [[nodiscard]] std::vector<uint64_t> list_file_handles() const;
   [[nodiscard]] std::set<uint64_t> list_fcntl_owner_ids() const;
   [[nodiscard]] std::set<uint64_t> list_conflicting_owner_ids(const LockTarget& target,

@@ -5,6 +5,8 @@
 
 #include <cerrno>
 #include <chrono>
+#include <tuple>
+#include <utility>
 
 #include "fuse/handlers/handlers.h"
 
@@ -67,57 +69,70 @@ Result<void> check_no_deadlock(FuseRequest& request, const client::FileLock& loc
   return {};
 }
 
-bool is_range_unlocked(FuseAdapter& adapter, client::FileLock lock) {
-  lock.range.mode = proto::LOCK_MODE_EXCLUSIVE;
-  lock.owner_id = ~lock.owner_id;  // The caller's own locks conflict only with another owner.
-  return !adapter.get_client().find_local_conflict(lock);
-}
-
 // An append takes its offset from the kernel's size. Under a lock, that must include the changes of
-// the previous holder. A handled signal ends the wait only if an unlock undoes the call.
-Result<void> confirm_locked_size(FuseRequest& request, client::Operation& operation,
-                                 const client::FileLock& lock, bool was_unlocked) {
-  FuseAdapter& adapter = get_adapter(request.handle);
-  if (!request.reply_to_signal) {
-    const std::shared_ptr<const bool> is_revocable =
-        adapter.get_process_checks().get_lock_waiters().record_grant(lock, was_unlocked);
-    request.is_cancelled_by_any_signal = [is_revocable,
-                                          start_time = std::chrono::steady_clock::now()] {
-      return *is_revocable &&
-             std::chrono::steady_clock::now() >= start_time + kUninterruptedDuration;
+// the previous holder. Until then the lock is provisional, so a signal or an expiry can undo it.
+class SizeConfirmingLocker {
+ public:
+  // One attempt of Operation::lock_range.
+  Result<std::optional<client::FileLock>> lock_range(FuseRequest& request,
+                                                     client::Operation& operation,
+                                                     client::FileLock lock,
+                                                     client::LockAction action) {
+    lock.call_id = request.arrival_sequence;
+    lock.is_provisional = true;
+    if (auto conflict = operation.lock_range(lock, action); !conflict || *conflict) {
+      return conflict;
+    }
+    if (!std::exchange(was_granted_, true)) {
+      handle_first_grant(request, lock);
+    }
+    // A lock call reports no error of the file's attributes, so that only ends the wait.
+    if (auto result = get_adapter(request.handle)
+                          .get_coherence()
+                          .confirm_size(request, operation, lock.target.inode_id);
+        !result &&
+        (result.error().code == client::kWouldBlock || result.error().code == kPostponed)) {
+      return tl::unexpected(std::move(result.error()));
+    }
+    lock.is_provisional = false;
+    return operation.lock_range(lock, action);
+  }
+
+ private:
+  static void handle_first_grant(FuseRequest& request, const client::FileLock& provisional_lock) {
+    request.is_cancelled_by_any_signal = [start_time = std::chrono::steady_clock::now()] {
+      return std::chrono::steady_clock::now() >= start_time + kUninterruptedDuration;
     };
-    request.reply_to_signal = [&adapter, lock, is_revocable, handle = request.handle] {
-      fuse_reply_err(handle, *is_revocable && adapter.get_client().unlock_range(lock) ? EINTR : 0);
+    request.on_finished = [&client = get_adapter(request.handle).get_client(), provisional_lock,
+                           remove_waiter = std::move(request.on_finished)] {
+      std::ignore = client.unlock_range(provisional_lock);  // It splits no lock, so it cannot fail.
+      if (remove_waiter) {
+        remove_waiter();
+      }
     };
   }
-  if (!adapter.may_have_changed_file(lock.file_handle)) {
-    return {};
-  }
-  const Result<void> result =
-      adapter.get_coherence().confirm_size(request, operation, lock.target.inode_id);
-  // The lock is already granted, so an error only ends the wait.
-  return !result &&
-                 (result.error().code == client::kWouldBlock || result.error().code == kPostponed)
-             ? result
-             : Result<void>();
-}
+
+  bool was_granted_ = false;
+};
 
 void run_lock_request(fuse_req_t handle, const client::FileLock& lock, client::LockAction action) {
   FuseAdapter& adapter = get_adapter(handle);
   const FuseRequestPointer lock_request = adapter.make_request(
       handle,
-      [&adapter, lock, action](FuseRequest& request, client::Operation& operation) -> Result<void> {
+      [&adapter, lock, action, locker = SizeConfirmingLocker()](
+          FuseRequest& request, client::Operation& operation) mutable -> Result<void> {
         RETURN_IF_ERROR(adapter.find_open_file(lock.file_handle));
         if (action == client::LockAction::kWait && lock.target.family == proto::LOCK_FAMILY_FCNTL) {
           RETURN_IF_ERROR(check_no_deadlock(request, lock));
         }
-        const bool was_unlocked = is_range_unlocked(adapter, lock);
-        ASSIGN_OR_RETURN(const auto conflict, operation.lock_range(lock, action));
+        const bool needs_size =
+            action != client::LockAction::kTest && adapter.may_have_changed_file(lock.file_handle);
+        ASSIGN_OR_RETURN(const auto conflict,
+                         needs_size ? locker.lock_range(request, operation, lock, action)
+                                    : operation.lock_range(lock, action));
         if (action == client::LockAction::kTest) {
           reply_with_conflict(request.handle, conflict);
         } else {
-          RETURN_IF_ERROR(conflict ? Result<void>()
-                                   : confirm_locked_size(request, operation, lock, was_unlocked));
           fuse_reply_err(request.handle, conflict ? EAGAIN : 0);
         }
         return {};

@@ -63,16 +63,4 @@ Deadlock LockWaiters::detect_deadlock(const client::Client& client, const client
   return Deadlock::kNone;
 }
 
-std::shared_ptr<const bool> LockWaiters::record_grant(const client::FileLock& lock,
-                                                      bool was_unlocked) {
-  std::erase_if(latest_grants_, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<bool>& latest = latest_grants_[{lock.target.inode_id, lock.owner_id}];
-  if (const std::shared_ptr<bool> previous = latest.lock()) {
-    *previous = false;
-  }
-  auto is_revocable = std::make_shared<bool>(was_unlocked);
-  latest = is_revocable;
-  return is_revocable;
-}
-
 }  // namespace epochfs::fuse

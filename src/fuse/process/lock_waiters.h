@@ -4,9 +4,6 @@
 
 #include <cstdint>
 #include <list>
-#include <map>
-#include <memory>
-#include <utility>
 
 #include "client/client.h"
 
@@ -31,10 +28,6 @@ class LockWaiters {
   // See ClientCallbacks.
   [[nodiscard]] bool is_process_waiting(uint64_t owner_id) const;
 
-  // Returns whether an unlock undoes this grant. A later grant on its file to its owner ends that.
-  [[nodiscard]] std::shared_ptr<const bool> record_grant(const client::FileLock& lock,
-                                                         bool was_unlocked);
-
  private:
   struct Waiter {
     client::FileLock lock;
@@ -42,7 +35,6 @@ class LockWaiters {
   };
 
   std::list<Waiter> waiters_;
-  std::map<std::pair<InodeId, uint64_t>, std::weak_ptr<bool>> latest_grants_;  // By file and owner.
 };
 
 }  // namespace epochfs::fuse
