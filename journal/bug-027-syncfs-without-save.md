@@ -28,6 +28,9 @@ A mount without root has no block device, so neither call reaches it. It now sav
 returns (`sync=always`), which leaves those calls nothing to save. `cluster up` had passed `sync=ignore` for
 such a user.
 
+A write-back there has no caller that waits, so its epoch used to stay in the daemon for 0.5 s, or for
+`fold_time` without edges. It now starts its save at once.
+
 ## Failed attempts and rejected options
 
 The first version used a device of one sector, and dirtied it on every request. The partial write read
@@ -36,9 +39,17 @@ the sector first, and deadlocked with the READ.
 A permanently dirty inode needs the write-back cache, and a dirty page of a file is not waited for: Linux
 6.1 ends its write-back once it has copied it.
 
+Three more were rejected from the source of Linux 6.1:
+
+- `write_inode` would send a synchronous request, but nothing dirties a FUSE inode that has `S_NOCMTIME`.
+- An error instead of the wait: `sync` returns none, and `syncfs` reports only a write-back that has already
+  failed.
+- Refusing shared writable mappings would break linkers and SQLite on every mount without root.
+
 ## What remains
 
-Without root, both calls start the write-back of mapped stores, but return before its save. `msync` and `fsync`
+Without root, both calls start the write-back of mapped stores, but return about one round trip before its
+save. `msync` and `fsync`
 save them. The daemon cannot delay the calls: `fuse_sync_fs` returns before `fuse_sync_fs_writes` unless
 `fc->sync_fs` is set (`fs/fuse/inode.c`), no flag of INIT sets that, and the write-back of a page ends once
 it is copied. On Linux 7.3, `syncfs` likewise returned on an isolated mount:
@@ -52,7 +63,7 @@ it is copied. On Linux 7.3, `syncfs` likewise returned on an isolated mount:
 `fs/sync.c` and `fs/fuse`; it was not run.
 
 `test_syncfs_saves_with_the_sync_mode_that_needs_no_root` replaces an expected failure, and passes. It selects
-the mode by its option, as root.
+the mode by its option, as root. `SavedMutations.AWriteBackIsSavedWithoutACaller` covers the immediate save.
 
 ## Cost
 

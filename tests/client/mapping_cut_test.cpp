@@ -98,5 +98,23 @@ TEST_F(MappingCut, ALostWriteBackLeavesNoRejectedSession) {
   EXPECT_FALSE(cluster_.query_session(session_id)->has_rejected_epoch());
 }
 
+TEST(SavedMutations, AWriteBackIsSavedWithoutACaller) {
+  SimulatedCluster cluster({});
+  TestClient& mapper = add_writer(
+      cluster, "/d",
+      {.client = {.saves_each_mutation = true, .fold_duration = 1h, .epoch_duration = 1h}});
+  const InodeId file_id = mapper.create_file("/d/mapped", "old").value();
+  mapper.get_client().add_reference(file_id);
+  ASSERT_OK(mapper.run_attempt(
+      [&](Operation& operation) { return operation.reserve_pages(file_id, 0, 3); }));
+  cluster.run_for(1s);
+  ASSERT_OK(mapper.run_attempt([&](Operation& operation) {
+    return operation.write_data(file_id, 0, "new", {.is_write_back = true});
+  }));
+  cluster.run_for(100ms);
+  mapper.crash_client();
+  EXPECT_EQ(cluster.add_client({}).read_file("/d/mapped"), "new");
+}
+
 }  // namespace
 }  // namespace epochfs::client

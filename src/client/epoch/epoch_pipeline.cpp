@@ -50,6 +50,11 @@ void EpochPipeline::follow_cluster_map(const proto::ClusterMap& cluster_map) {
 OpenEpoch& EpochPipeline::begin_mutation(bool is_edge_backed) {
   begin_sequence(is_edge_backed);
   last_returned_sequence_ = last_user_sequence_ = get_accepted_sequence();
+  // A write-back has no caller that requests its save, although sync(2) may have started it.
+  if (context_.options.saves_each_mutation && !write_back_save_timer_.is_pending()) {
+    write_back_save_timer_.start_once(Duration::zero(),
+                                      [this] { request_save(last_returned_sequence_); });
+  }
   return open_epoch_;
 }
 

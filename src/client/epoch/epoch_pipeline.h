@@ -94,6 +94,7 @@ class EpochPipeline {
   Sequence requested_save_sequence_ = 0;
   Timer seal_timer_;
   Timer save_timer_;
+  Timer write_back_save_timer_{context_.runtime};
 };
 
 }  // namespace epochfs::client
