@@ -16,8 +16,7 @@ The first fix of bug 45 sent nothing to an edge that connected after the lease.
 
 ## Fix
 
-Such an edge is filled once the other connected ones are no majority, starting with the one that has most. The
-client cannot tell whether it was revoked, and durability takes precedence.
+Every edge is filled again. The epochs are encrypted; see [bug 45](bug-045-data-to-revoked-edge.md).
 
 ## Tests
 

@@ -16,7 +16,7 @@ A replaced edge stayed empty, so only one edge had a saved epoch.
 
 ## Fix
 
-After 500 ms it counts only those that have confirmed them.
+That function is deleted. Every edge gets the epochs, [encrypted](bug-045-data-to-revoked-edge.md).
 
 ## Tests
 
@@ -24,4 +24,4 @@ After 500 ms it counts only those that have confirmed them.
 
 ## Cost
 
-Beside a slow edge, a cut mount also fills one that may have been revoked. See bug 45.
+None.

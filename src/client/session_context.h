@@ -36,6 +36,7 @@ struct SessionContext {
   // Runs the operations that were woken or whose condition now holds. Never call it from an
   // attempt.
   Task retry_operations;
+  std::string epoch_key{};                                   // See OpenSessionRequest.
   uint64_t standing_credit_bytes = kMinStandingCreditBytes;  // As of the latest renewal.
   std::string delta_secret{};                                // The same.
   bool is_uploading = false;                                 // A batch is not committed yet.

@@ -16,7 +16,6 @@ namespace {
 // While the session is attached, its recovery waits for the edges, so it leaves dead ones soon.
 constexpr Duration kDetachDelay = std::chrono::milliseconds(500);
 constexpr Duration kAttachRetryDelay = std::chrono::milliseconds(200);
-constexpr Duration kAdmissionDelay = std::chrono::milliseconds(500);
 // Also the most that a stalled edge delays a save.
 constexpr Duration kMinorityDelay = std::chrono::milliseconds(5);
 
@@ -45,7 +44,6 @@ void EdgeQuorum::connect_to_edges() {
   streams_.clear();
   for (const std::string& address : addresses_) {
     streams_.push_back(std::make_unique<EdgeStream>(context_, lease_, backlog_, address, [this] {
-      admit_majority(/*min_sequence=*/0);
       update_attachment();
       handlers_.on_change();
     }));
@@ -100,25 +98,6 @@ absl::InlinedVector<EdgeStream*, 5> EdgeQuorum::list_connected_streams() const {
   }
   std::ranges::sort(streams, std::greater(), &EdgeStream::get_durable_sequence);
   return streams;
-}
-
-void EdgeQuorum::admit_majority(Sequence min_sequence) {
-  const auto streams = list_connected_streams();
-  auto admitted_count = std::ranges::count_if(streams, [&](const EdgeStream* stream) {
-    return stream->is_admitted() && stream->get_durable_sequence() >= min_sequence;
-  });
-  for (EdgeStream* stream : streams) {
-    if (stream->is_admitted()) {
-      continue;
-    }
-    if (2 * admitted_count <= std::ssize(streams_)) {
-      stream->admit_edge();
-      ++admitted_count;
-    } else if (!admission_timer_.is_pending()) {
-      admission_timer_.start_once(
-          kAdmissionDelay, [this, sequence = released_sequence_] { admit_majority(sequence); });
-    }
-  }
 }
 
 EdgeQuorum::CredentialIds EdgeQuorum::list_credential_ids() const {

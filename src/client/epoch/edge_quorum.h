@@ -61,9 +61,6 @@ class EdgeQuorum {
   }
   // Returns a stream for each distinct connected edge, in descending order of the durable sequence.
   [[nodiscard]] absl::InlinedVector<EdgeStream*, 5> list_connected_streams() const;
-  // Saved epochs need a majority, even if that includes an edge that may have been revoked.
-  // An edge counts only once it has `min_sequence`, because its disk may hang.
-  void admit_majority(Sequence min_sequence);
   // Returns the credential that has answered last at each of `addresses_`, or 0.
   [[nodiscard]] CredentialIds list_credential_ids() const;
   void send_epochs_to_first(size_t edge_count);
@@ -87,7 +84,6 @@ class EdgeQuorum {
   Sequence drain_sequence_ = 0;
   uint64_t change_number_ = 0;
   Timer retry_timer_{context_.runtime};
-  Timer admission_timer_{context_.runtime};
   Timer detach_timer_;
   Timer minority_timer_;
 };

@@ -6,6 +6,8 @@
 #include <utility>
 
 #include "model/change_set_writer.h"
+#include "model/epoch_encryption.h"
+#include "runtime/random_bytes.h"
 
 namespace epochfs::client {
 namespace {
@@ -54,12 +56,6 @@ void EdgeStream::send_epochs(Sequence last_sequence, SharedAppend& shared_append
   send_released_epochs(shared_append);
 }
 
-void EdgeStream::admit_edge() {
-  is_edge_admitted_ = true;
-  SharedAppend shared_append;
-  send_released_epochs(shared_append);
-}
-
 void EdgeStream::send_released_epochs(SharedAppend& shared_append) {
   if (!durable_sequence_) {
     return;
@@ -67,9 +63,7 @@ void EdgeStream::send_released_epochs(SharedAppend& shared_append) {
   const Sequence committed_sequence = backlog_.get_committed_sequence();
   const uint64_t window_bytes = std::min(kWindowBytes, context_.get_backlog_limit_bytes() / 4);
   sent_sequence_ = std::max(sent_sequence_, committed_sequence);
-  is_edge_admitted_ = is_edge_admitted_ || lease_.is_valid();
-  if (is_edge_admitted_ && sent_sequence_ < released_sequence_ &&
-      unacknowledged_bytes_ <= window_bytes) {
+  if (sent_sequence_ < released_sequence_ && unacknowledged_bytes_ <= window_bytes) {
     if (!shared_append || shared_append->edge_append().committed_sequence() != committed_sequence ||
         shared_append->edge_append().epochs(0).first_sequence() != sent_sequence_ + 1) {
       shared_append = build_append();
@@ -105,6 +99,8 @@ EdgeStream::SharedAppend EdgeStream::build_append() const {
   }
   // Each edge may hold its own copy of the message and of its encoding.
   const uint64_t append_bytes = std::min(kAppendBytes, context_.get_backlog_limit_bytes() / 32);
+  // Revocations arrive with the renewals. The edge may be needed for a majority even so.
+  const bool may_be_revoked = !lease_.is_valid();
   const auto first = backlog_.find_epoch_after(sent_sequence_);
   for (auto epoch = first;
        epoch != backlog_.get_epochs().end() && epoch->last_sequence <= released_sequence_ &&
@@ -118,6 +114,11 @@ EdgeStream::SharedAppend EdgeStream::build_append() const {
         epoch->is_pending
             ? ChangeSetWriter(epoch->first_sequence, epoch->last_sequence, 0).take_result({})
             : *epoch->change_set);
+    if (may_be_revoked) {
+      copy.set_change_set(encrypt_epoch(context_.epoch_key,
+                                        generate_random_bytes(context_.runtime, kEpochNonceBytes),
+                                        copy.change_set()));
+    }
   }
   return message;
 }
@@ -150,7 +151,6 @@ void EdgeStream::receive_message(const proto::Message& message) {
 
 void EdgeStream::handle_failure(const std::string& error) {
   connection_.reset();
-  is_edge_admitted_ = false;
   appends_.clear();
   unacknowledged_bytes_ = 0;
   reconnect_timer_.start_once(kReconnectDelay, [this] { connect_to_edge(); });

@@ -36,10 +36,6 @@ class EdgeStream {
   [[nodiscard]] bool has_same_edge(const EdgeStream& other) const {
     return disk_id_ != 0 && disk_id_ == other.disk_id_ && credential_id_ == other.credential_id_;
   }
-  // Whether the connection gets epochs. It does once the lease has been valid since its first
-  // answer. Otherwise the edge may have been revoked without the client's knowledge.
-  [[nodiscard]] bool is_admitted() const { return is_edge_admitted_; }
-  void admit_edge();
 
  private:
   struct Append {
@@ -64,7 +60,6 @@ class EdgeStream {
   uint64_t disk_id_ = 0;
   uint64_t fence_id_ = 0;  // The latest that the edge has reported, first at `fence_time_`.
   TimePoint fence_time_;
-  bool is_edge_admitted_ = false;
   Sequence released_sequence_ = 0;  // Later epochs wait for send_epochs.
   Sequence sent_sequence_ = 0;
   Sequence sent_committed_sequence_ = 0;

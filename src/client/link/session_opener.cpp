@@ -7,7 +7,9 @@
 
 #include "client/link/reply_error.h"
 #include "model/cluster_map.h"
+#include "model/epoch_encryption.h"
 #include "model/map_history.h"
+#include "runtime/random_bytes.h"
 
 namespace epochfs::client {
 namespace {
@@ -160,10 +162,12 @@ void SessionOpener::open_session(ShardId shard_id) {
     session_.cluster_map = cluster_map;
   }});
   session_.request_time = runtime_.get_time();
+  session_.epoch_key = generate_random_bytes(runtime_, kEpochKeyBytes);
 
   proto::Message request;
   request.mutable_open_session()->set_client_name(options_.client_name);
   request.mutable_open_session()->set_site_name(options_.site_name);
+  request.mutable_open_session()->set_epoch_key(session_.epoch_key);
   session_.link->send_request(std::move(request), Channel::kControl,
                               std::bind_front(&SessionOpener::handle_open_reply, this));
 }

@@ -19,6 +19,7 @@ struct OpenedSession {
   std::optional<int64_t> server_time_ns;
   std::optional<proto::HistoryPosition> root_position;  // At which the home shard was assigned.
   proto::Credential credential;
+  std::string epoch_key;
   proto::ClusterMap cluster_map;
   std::vector<std::string> edge_addresses;
   std::unique_ptr<ShardLink> link;  // To the home shard.

@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "base/serialization.h"
+#include "model/epoch_encryption.h"
 #include "model/limits.h"
 #include "server/message_record.h"
 
@@ -205,6 +206,10 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
     return make_error(std::errc::invalid_argument, "client_name or site_name exceeds {} bytes",
                       kMaxNameBytes);
   }
+  if (!request.epoch_key().empty() && request.epoch_key().size() != kEpochKeyBytes) {
+    return make_error(std::errc::invalid_argument, "epoch_key has {} bytes instead of {}",
+                      request.epoch_key().size(), kEpochKeyBytes);
+  }
   if (!std::exchange(has_opened_session_, true)) {
     record_.set_last_session_number(skip_session_numbers(
         record_.last_session_number(), context_.get_runtime().generate_random_number()));
@@ -220,6 +225,7 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
   *session.record.mutable_credential() = credential;
   session.record.set_client_name(request.client_name());
   session.record.set_site_name(request.site_name());
+  session.record.set_epoch_key(request.epoch_key());
   session.store_record();
   proto::Message reply = make_state_reply(state);
   *reply.mutable_session_state()->mutable_credential() = credential;

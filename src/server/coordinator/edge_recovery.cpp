@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "model/epoch_encryption.h"
 #include "server/coordinator/flow_control.h"
 
 namespace epochfs::server {
@@ -106,6 +107,7 @@ void EdgeRecovery::handle_reply(size_t edge_index, Sequence after_sequence,
                                 proto::EdgeRecoverReply reply) {
   Edge& edge = edges_[edge_index];
   edge.answer.emplace(edge.link->get_credential_id(), reply);
+  decrypt_epochs(session_.record.epoch_key(), reply);
   Sequence end_sequence = after_sequence;
   for (proto::EdgeEpoch& epoch : *reply.mutable_epochs()) {
     if (epoch.first_sequence() != end_sequence + 1 || epoch.last_sequence() <= end_sequence) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/epoch_encryption.h"
+
 namespace epochfs::server {
 namespace {
 
@@ -22,7 +24,9 @@ EvictedEpochQuery::EvictedEpochQuery(ShardContext& context, const RevocationSet&
   for (const std::string& address : session.edge_addresses()) {
     const size_t edge_index = links_.size();
     EdgeLink& link = links_.emplace_back(context.get_runtime(), revocations, address);
-    link.send_request({request}, [this, edge_index, &link](proto::EdgeRecoverReply reply) {
+    link.send_request({request}, [this, edge_index, &link,
+                                  key = session.epoch_key()](proto::EdgeRecoverReply reply) {
+      decrypt_epochs(key, reply);
       handle_reply(edge_index, link.get_credential_id(), std::move(reply));
     });
   }
