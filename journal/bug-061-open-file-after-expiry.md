@@ -23,7 +23,8 @@ does not know which files are open, so it leases every object that the kernel kn
 
 A file that loses its last name between the expiry and that request is still destroyed, and gives `ESTALE`. The
 servers cannot tell a paused mount from one that never returns. Keeping the file would therefore keep the space
-of every deleted file that a dead mount had cached, without a bound.
+of every deleted file that a dead mount had cached, without a bound. A grace period would only postpone the error, and
+delay the space that a deletion must free. The guarantees allow this `ESTALE`, and it loses no named file.
 `test_a_file_that_is_deleted_between_two_sessions_stays_readable` is an expected failure.
 
 ## Tests

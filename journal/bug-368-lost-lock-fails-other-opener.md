@@ -1,6 +1,6 @@
 # Bug 368: a process that held no lock gets `EIO` after the holder has closed its file
 
-Status: open.
+Status: partly fixed.
 
 ## Found by
 
@@ -22,6 +22,27 @@ opened themselves. That let a real holder write, which is [bug
 514](bug-514-lost-lock-holder-overwrites-file.md), and the script still failed in one of three runs. It was
 undone.
 
+## Fix
+
+Before it refuses a call, the daemon asks the kernel. It duplicates each suspected descriptor with `pidfd_getfd`, and
+calls `ioctl` on it. That request names the descriptor's handle. A write-back relies on the last result for each
+opener, because an exiting process cannot be probed. A `close` waits until the duplicates are closed, so they prolong
+no lock.
+
+A descriptor of the same file on another mount of the machine also counted. The device numbers are now compared.
+
+## What remains
+
+If the daemon may not trace a process, that process counts as a holder as before. Assuming the opposite would let a
+real holder write.
+
 ## Tests
 
-`tests/reproducers/sharing/close_of_lost_lock_fails_other_process.py` is an expected failure.
+`tests/reproducers/sharing/close_of_lost_lock_fails_other_process.py` passed in one run of each variant, and so did the
+scripts of bugs 58, 510 and 514. `test_only_the_descriptor_of_a_lost_lock_makes_a_holder` and
+`test_a_descriptor_on_another_mount_makes_no_holder` got `EIO` before the fix, and pass.
+`test_a_hidden_opener_of_the_file_is_no_holder` is an expected failure.
+
+## Cost
+
+While a descriptor with a lost lock is open, each change by a suspected process takes two more requests.

@@ -17,17 +17,19 @@ not say whether that owner is the open file description.
 
 ## Fix
 
-That wait ends after 2 s.
+A thread that sleeps in a read or a page fault keeps its handle open, so no RELEASE can follow that `close`. The
+daemon inspects the threads of the waiting reads every 20 ms, and ends the wait if it finds one.
 
 ## What remains
 
-Each such `close` still takes those 2 s, and with a `flock` it waits for the read, as before. If a read-ahead
-of one page takes longer, bug 349 can recur. No test shows these cases.
+If the reader is hidden from the daemon, the `close` takes 2 s, or with a `flock` waits for the read. If a read-ahead of
+one page takes longer than those 2 s, bug 349 can recur.
 
 ## Tests
 
 `tests/reproducers/programs/close_in_child_waits_for_read_of_lock_holder.py` showed the bug for the tester,
-and passed with the fix.
+and passed with the fix. `test_a_close_of_a_locked_file_waits_for_no_blocked_read` failed with only the timeout, and
+passes. Its hidden case is an expected failure.
 
 ## Cost
 

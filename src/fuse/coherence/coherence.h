@@ -114,6 +114,12 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool is_file_open(InodeId inode_id) override;
   // Invalidates everything that the kernel caches, while the session may continue.
   void drop_all_caches();
+  // Returns the reserved files whose latest page was reserved in [`begin_time`, `end_time`).
+  [[nodiscard]] std::vector<InodeId> list_idle_reservations(TimePoint begin_time,
+                                                            TimePoint end_time) const;
+  // Ends such a reservation, if it is still idle. Since it was listed, the kernel must have been
+  // seen without a page of the file, and must then have finished its write-backs.
+  void end_idle_reservation(InodeId inode_id, TimePoint end_time);
 
   // Watches; see watches.cpp.
   [[nodiscard]] std::vector<InodeId> list_watched_inodes(const KeyRange& range) override;
@@ -699,8 +705,9 @@ class Coherence final : public client::UpperCache {
 
   InodeTable inodes_;
   std::map<InodeId, Activity> activities_;
-  absl::btree_set<InodeId> reserved_ids_;           // The files with reserved pages.
-  std::map<uint64_t, Invalidation> invalidations_;  // The incomplete ones.
+  absl::btree_set<InodeId> reserved_ids_;                  // The files with reserved pages.
+  absl::btree_map<InodeId, TimePoint> reservation_times_;  // The latest for each of them.
+  std::map<uint64_t, Invalidation> invalidations_;         // The incomplete ones.
   std::list<Drain> drains_;
   // The space that stores could need in the pages that were filled without it and are not dropped.
   uint64_t unreserved_fill_bytes_ = 0;

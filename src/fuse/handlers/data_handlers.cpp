@@ -35,8 +35,10 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, size_t size_bytes, off_
                              client::Operation& operation) mutable -> Result<void> {
     request.file_handle = file_handle;
     ASSIGN_OR_RETURN(const OpenFile* file, adapter.find_open_file(file_handle));
-    request.refuses_stores |=
-        adapter.get_process_checks().is_mappable_after_lost_lock(request, file_handle);
+    ASSIGN_OR_RETURN(
+        const bool refuses_stores,
+        adapter.get_process_checks().is_mappable_after_lost_lock(request, file_handle));
+    request.refuses_stores |= refuses_stores;
     ASSIGN_OR_RETURN(std::string data,
                      adapter.get_coherence().read_data(request, operation, file->mode));
     RETURN_IF_ERROR(fill_check.check_fill(request));
@@ -79,8 +81,10 @@ struct DataWriter {
   // A write-back names any handle that has mapped the file.
   Result<void> write_data(FuseAdapter& adapter, FuseRequest& request,
                           client::Operation& operation) {
-    request.refuses_stores |=
-        adapter.get_process_checks().is_mappable_after_lost_lock(request, file_handle);
+    ASSIGN_OR_RETURN(
+        const bool refuses_stores,
+        adapter.get_process_checks().is_mappable_after_lost_lock(request, file_handle));
+    request.refuses_stores |= refuses_stores;
     if (request.kind != RequestKind::kWriteBack) {
       RETURN_IF_ERROR(check_file_handle(request, file_handle));
       RETURN_IF_ERROR(

@@ -1,4 +1,5 @@
-// GETLK, SETLK and SETLKW, which carry fcntl and flock locks on regular files.
+// GETLK, SETLK and SETLKW, which carry fcntl and flock locks on regular files, and the IOCTL that
+// identifies the holders of a lost lock.
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -177,12 +178,23 @@ void handle_flock(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info, 
            (flags & LOCK_NB) == 0);
 }
 
+void handle_ioctl(fuse_req_t handle, fuse_ino_t /*inode_id*/, unsigned command, void* argument,
+                  fuse_file_info* info, unsigned /*flags*/, const void* /*input*/,
+                  size_t /*input_bytes*/, size_t /*output_bytes*/) {
+  if (command == kCompareHandleCommand) {
+    fuse_reply_ioctl(handle, reinterpret_cast<uintptr_t>(argument) == info->fh ? 1 : 0, nullptr, 0);
+  } else {
+    fuse_reply_err(handle, ENOSYS);
+  }
+}
+
 }  // namespace
 
 void add_lock_handlers(fuse_lowlevel_ops& operations) {
   operations.getlk = handle_getlk;
   operations.setlk = handle_setlk;
   operations.flock = handle_flock;
+  operations.ioctl = handle_ioctl;
 }
 
 }  // namespace epochfs::fuse

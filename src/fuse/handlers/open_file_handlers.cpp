@@ -4,20 +4,18 @@
 #include <linux/capability.h>
 #include <unistd.h>
 
-#include <chrono>
 #include <string>
 #include <tuple>
 
 #include "base/probe.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/handlers/path_rechecks.h"
+#include "fuse/handlers/pending_unlocks.h"
 #include "model/limits.h"
 #include "model/range_map.h"
 
 namespace epochfs::fuse {
 namespace {
-
-constexpr Duration kReadAheadTimeout = std::chrono::seconds(2);
 
 uint32_t get_access_mask(int open_flags) {
   if (get_file_use(open_flags) == FileUse::kExecute) {
@@ -163,31 +161,12 @@ void save_file(fuse_req_t handle, InodeId inode_id, uint64_t file_handle, bool i
   adapter.run_request(handle, save);
 }
 
-// Holds the request until the result runs. Unless it is cancelled by then, `reply` must answer it.
-Task defer_reply(fuse_req_t handle, Task reply) {
-  FuseAdapter& adapter = get_adapter(handle);
-  const FuseRequestPointer request = adapter.make_request(
-      handle, [&adapter, reply = std::move(reply)](FuseRequest&, client::Operation&) {
-        adapter.get_runtime().post_task(reply);
-        return Result<void>();
-      });
-  adapter.get_runner().hold_request(request);
-  return [&adapter, request] { adapter.get_runner().run_request(request); };
-}
-
-// That applies to flock, to the locks of an open file description, and to a written program.
-bool may_unlock_at_release(FuseAdapter& adapter, InodeId inode_id, const fuse_file_info& info) {
-  const client::Client& client = adapter.get_client();
-  return client.is_lock_target({inode_id, proto::LOCK_FAMILY_FLOCK}) ||
-         client.find_local_conflict({.target = {inode_id, proto::LOCK_FAMILY_FCNTL},
-                                     .range = {.mode = proto::LOCK_MODE_EXCLUSIVE},
-                                     .owner_id = info.lock_owner}) ||
-         (client.is_lock_target({inode_id, proto::LOCK_FAMILY_EXECUTION}) &&
-          adapter.get_process_checks().is_read_write_handle(info.fh));
-}
-
 void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {
   FuseAdapter& adapter = get_adapter(handle);
+  if (adapter.get_process_checks().get_prober().is_closing_thread(fuse_req_ctx(handle)->pid)) {
+    fuse_reply_err(handle, 0);
+    return;
+  }
   // Unlocking a whole file splits no lock, so it cannot fail.
   std::ignore = adapter.get_client().unlock_range(
       {.target = {inode_id, proto::LOCK_FAMILY_FCNTL}, .owner_id = info->lock_owner});
@@ -211,17 +190,7 @@ void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) 
       adapter.get_coherence().run_after_write_back(make_object_range(inode_id), finish_flush);
     };
   }
-  // The kernel sends RELEASE only after the last READ of the handle.
-  if (may_unlock_at_release(adapter, inode_id, *info)) {
-    const Task resume_flush = defer_reply(handle, finish_flush);
-    adapter.get_coherence().end_read_ahead(inode_id, info->fh, resume_flush);
-    // The lock may belong to another process, whose own read through this handle can wait for long.
-    if (!adapter.get_client().is_lock_target({inode_id, proto::LOCK_FAMILY_FLOCK})) {
-      adapter.get_runtime().start_timer(kReadAheadTimeout, resume_flush);
-    }
-  } else {
-    finish_flush();
-  }
+  run_when_releasable(handle, inode_id, *info, finish_flush);
 }
 
 void handle_fsync(fuse_req_t handle, fuse_ino_t inode_id, int /*is_data_only*/,

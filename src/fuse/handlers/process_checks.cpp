@@ -5,7 +5,7 @@
 #include <array>
 #include <vector>
 
-#include "fuse/process/lost_locks.h"
+#include "fuse/handlers/handlers.h"
 #include "model/executable.h"
 
 namespace epochfs::fuse {
@@ -15,9 +15,18 @@ void ProcessChecks::add_handle(pid_t thread_id, InodeId inode_id, const fuse_fil
                                 .use = get_file_use(info.flags),
                                 .is_read_write = (info.flags & O_ACCMODE) == O_RDWR,
                                 .opener_thread_id = thread_id});
+  if ((info.flags & O_ACCMODE) == O_RDWR && !client_.get_lost_lock_handles().empty()) {
+    verified_handles_.insert(info.fh);  // By check_open.
+  }
+}
+
+void ProcessChecks::handle_new_session() {
+  verified_handles_.clear();
+  execution_locks_.restore_locks();
 }
 
 void ProcessChecks::remove_handle(uint64_t file_handle) {
+  verified_handles_.erase(file_handle);
   if (const auto handle = handles_.remove_handle(file_handle);
       handle && handle->use != FileUse::kRead) {
     execution_locks_.unlock_if_unused(handle->inode_id, handle->use);
@@ -37,6 +46,9 @@ Result<void> ProcessChecks::check_open(FuseRequest& request, client::Operation& 
   // A read-write handle could store to pages that are already reserved.
   if ((open_flags & O_TRUNC) != 0 || (open_flags & O_ACCMODE) == O_RDWR) {
     RETURN_IF_ERROR(check_mutation(request));
+  }
+  if ((open_flags & O_ACCMODE) == O_RDWR && request.addressed_inode_id == inode_id) {
+    RETURN_IF_ERROR(isolate_lost_mappings(request, operation, inode_id));
   }
   if (get_file_use(open_flags) == FileUse::kExecute) {
     return execution_locks_.lock_file(operation, inode_id, FileUse::kExecute, request.on_finished);
@@ -71,26 +83,64 @@ Result<void> ProcessChecks::check_write(FuseRequest& request, client::Operation&
   return check_open(request, operation, inode_id, O_WRONLY);
 }
 
-Result<void> ProcessChecks::check_mutation(const FuseRequest& request) const {
-  return request.is_replayed
+Result<void> ProcessChecks::check_mutation(FuseRequest& request) {
+  return request.is_replayed || client_.get_lost_lock_handles().empty()
              ? Result<void>()
-             : check_no_lost_lock(client_, handles_, std::array{request.caller.get_thread_id()});
+             : check_no_lost_lock(request, std::array{request.caller.get_thread_id()});
+}
+
+Result<void> ProcessChecks::check_no_lost_lock(FuseRequest& request,
+                                               std::span<const pid_t> thread_ids) {
+  FuseAdapter& adapter = get_adapter(request.handle);
+  if (!request.lost_lock_check) {
+    request.lost_lock_check =
+        std::make_unique<LostLockCheck>(adapter.get_channel().get_locator().get_device_number());
+  }
+  Result<void> result = request.lost_lock_check->check_threads(client_, handles_, thread_ids);
+  HandleCandidates* const candidates = request.lost_lock_check->find_unprobed_candidates();
+  if (candidates == nullptr || request.is_replayed || request.kind == RequestKind::kWriteBack) {
+    return result;
+  }
+  const auto probed = std::make_shared<HandleCandidates>(*candidates);
+  prober_.start_probe(
+      {.inode_id = probed->file.inode_id,
+       .work = [probed] { return probe_candidates(*probed); },
+       .on_done =
+           [&adapter, candidates, probed, held = request.get_pointer()](bool is_finished) {
+             if (is_finished) {
+               *candidates = *probed;
+             }
+             candidates->is_probed = true;
+             adapter.get_runner().run_request(held);
+           }});
+  return tl::unexpected(Error{kPostponed});
 }
 
 // The kernel does not say which process has changed a page, so each read-write handle counts. The
 // caller may also have inherited its handle from a process that has lost no lock.
-bool ProcessChecks::is_mappable_after_lost_lock(const FuseRequest& request,
-                                                uint64_t file_handle) const {
+Result<bool> ProcessChecks::is_mappable_after_lost_lock(FuseRequest& request,
+                                                        uint64_t file_handle) {
   if (client_.get_lost_lock_handles().empty() ||
       !handles_.has_handle(request.file_id, FileUse::kWrite)) {
     return false;
   }
-  std::vector<pid_t> thread_ids = handles_.list_read_write_openers(request.file_id);
+  const std::vector<uint64_t> write_handles =
+      handles_.list_handles(request.file_id, FileUse::kWrite);
+  std::vector<pid_t> thread_ids;
+  for (const uint64_t write_handle : write_handles) {
+    if (is_read_write_handle(write_handle) && !verified_handles_.contains(write_handle)) {
+      thread_ids.push_back(handles_.find_handle(write_handle)->opener_thread_id);
+    }
+  }
   if (const FileHandle* handle = handles_.find_handle(file_handle);
       handle != nullptr && handle->is_read_write && request.kind == RequestKind::kPageFill) {
     thread_ids.push_back(request.thread_id);
   }
-  return !thread_ids.empty() && !check_no_lost_lock(client_, handles_, thread_ids);
+  if (Result<void> result = check_no_lost_lock(request, thread_ids); !result) {
+    return result.error().code == kPostponed ? Result<bool>(tl::unexpected(result.error())) : true;
+  }
+  verified_handles_.insert(write_handles.begin(), write_handles.end());
+  return false;
 }
 
 }  // namespace epochfs::fuse

@@ -1,9 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
+#include <span>
 
 #include "client/client.h"
 #include "fuse/handlers/request_runner.h"
+#include "fuse/process/descriptor_prober.h"
 #include "fuse/process/execution_locks.h"
 #include "fuse/process/handle_table.h"
 #include "fuse/process/lock_waiters.h"
@@ -16,13 +19,13 @@ namespace epochfs::fuse {
 class ProcessChecks {
  public:
   // The references must outlive this object.
-  ProcessChecks(Runtime& runtime, client::Client& client)
-      : client_(client), execution_locks_(runtime, client, handles_) {}
+  ProcessChecks(Runtime& runtime, client::Client& client, Kernel& kernel)
+      : client_(client), execution_locks_(runtime, client, handles_), prober_(runtime, kernel) {}
 
   // `info` is the reply to the OPEN or CREATE of `thread_id`.
   void add_handle(pid_t thread_id, InodeId inode_id, const fuse_file_info& info);
   void remove_handle(uint64_t file_handle);
-  void handle_new_session() { execution_locks_.restore_locks(); }
+  void handle_new_session();
 
   // If this is false, check_open has nothing to check.
   [[nodiscard]] static bool needs_open_check(int open_flags);
@@ -39,11 +42,12 @@ class ProcessChecks {
   [[nodiscard]] Result<void> check_write(FuseRequest& request, client::Operation& operation,
                                          InodeId inode_id);
 
-  // Fails with EIO if the caller has lost a file lock; see check_no_lost_lock.
-  [[nodiscard]] Result<void> check_mutation(const FuseRequest& request) const;
+  // Fails with EIO if the caller has lost a file lock; see LostLockCheck. This and the next
+  // method can fail with kPostponed, and read /proc only while a handle with a lost lock is open.
+  [[nodiscard]] Result<void> check_mutation(FuseRequest& request);
   // Whether a process that has lost a file lock could store to the pages of this READ or WRITE.
-  [[nodiscard]] bool is_mappable_after_lost_lock(const FuseRequest& request,
-                                                 uint64_t file_handle) const;
+  [[nodiscard]] Result<bool> is_mappable_after_lost_lock(FuseRequest& request,
+                                                         uint64_t file_handle);
 
   [[nodiscard]] std::vector<uint64_t> list_execution_handles(InodeId inode_id) const {
     return handles_.list_handles(inode_id, FileUse::kExecute);
@@ -57,12 +61,25 @@ class ProcessChecks {
   }
 
   [[nodiscard]] LockWaiters& get_lock_waiters() { return lock_waiters_; }
+  [[nodiscard]] DescriptorProber& get_prober() { return prober_; }
 
  private:
+  [[nodiscard]] Result<void> check_no_lost_lock(FuseRequest& request,
+                                                std::span<const pid_t> thread_ids);
+  // See lost_mappings.cpp.
+  [[nodiscard]] Result<void> isolate_lost_mappings(FuseRequest& open, client::Operation& operation,
+                                                   InodeId inode_id);
+  [[nodiscard]] bool has_only_lost_handles(InodeId inode_id) const;
+  void revoke_lost_inode(const FuseRequestPointer& open, InodeId inode_id);
+
   client::Client& client_;
   HandleTable handles_;
   ExecutionLocks execution_locks_;
   LockWaiters lock_waiters_;
+  DescriptorProber prober_;
+  // The handles whose openers have passed check_no_lost_lock in this session. A write-back relies
+  // on that, because an exiting process cannot be probed.
+  std::set<uint64_t> verified_handles_;
 };
 
 }  // namespace epochfs::fuse

@@ -76,6 +76,16 @@ uint64_t RequestRunner::get_last_held_sequence() const {
   return last == held_requests_.rend() ? 0 : last->first;
 }
 
+std::vector<pid_t> RequestRunner::list_filling_threads(uint64_t file_handle) const {
+  std::vector<pid_t> thread_ids;
+  for (const auto& [sequence, request] : held_requests_) {
+    if (request->kind == RequestKind::kPageFill && request->file_handle == file_handle) {
+      thread_ids.push_back(request->thread_id);
+    }
+  }
+  return thread_ids;
+}
+
 // libfuse holds the lock of the request during this call, so the reply is left to a task.
 void RequestRunner::handle_interrupt(fuse_req_t /*handle*/, void* runner) {
   auto* self = static_cast<RequestRunner*>(runner);

@@ -11,6 +11,7 @@
 #include "client/client.h"
 #include "fuse/coherence/coherence.h"
 #include "fuse/process/caller.h"
+#include "fuse/process/lost_locks.h"
 #include "fuse/transport/libfuse.h"
 #include "runtime/timer.h"
 
@@ -42,6 +43,10 @@ struct FuseRequest : Request {
   // Bulk input. Points into the receive buffer, and is copied only if the request waits.
   std::string_view data;
 
+  // Owned by ProcessChecks.
+  std::unique_ptr<LostLockCheck> lost_lock_check;
+  bool has_checked_lost_mappings = false;
+
   // Owned by RequestRunner.
   std::string data_copy;
   client::Client::OperationId operation_id = 0;
@@ -69,6 +74,8 @@ class RequestRunner {
   void fail_requests_for_inodes(const absl::btree_set<InodeId>& inode_ids, std::errc code);
   // Returns the highest `arrival_sequence` of a held request that waits for no file lock, or 0.
   [[nodiscard]] uint64_t get_last_held_sequence() const;
+  // Returns the thread of each held page fill through the handle.
+  [[nodiscard]] std::vector<pid_t> list_filling_threads(uint64_t file_handle) const;
 
  private:
   static void handle_interrupt(fuse_req_t handle, void* runner);

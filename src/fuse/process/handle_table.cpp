@@ -36,16 +36,6 @@ bool HandleTable::has_handle(InodeId inode_id, FileUse use) const {
   return element != counts_.end() && element->second.by_use[static_cast<size_t>(use)] != 0;
 }
 
-std::vector<pid_t> HandleTable::list_read_write_openers(InodeId inode_id) const {
-  std::vector<pid_t> thread_ids;
-  for (const auto& [file_handle, handle] : handles_) {
-    if (handle.inode_id == inode_id && handle.is_read_write) {
-      thread_ids.push_back(handle.opener_thread_id);
-    }
-  }
-  return thread_ids;
-}
-
 std::vector<uint64_t> HandleTable::list_handles(InodeId inode_id, FileUse use) const {
   std::vector<uint64_t> file_handles;
   if (has_handle(inode_id, use)) {

@@ -30,12 +30,14 @@ class HandleTable {
   void add_handle(uint64_t file_handle, const FileHandle& handle);
   // Returns the removed handle, if there was one.
   std::optional<FileHandle> remove_handle(uint64_t file_handle);
+  void clear_read_write_flag(uint64_t file_handle) {
+    handles_.at(file_handle).is_read_write = false;
+  }
 
   // The result is null or valid until the next change.
   [[nodiscard]] const FileHandle* find_handle(uint64_t file_handle) const;
   [[nodiscard]] bool has_handle(InodeId inode_id, FileUse use) const;
-  // Returns the opener of each read-write handle of the file. Visits every handle of the mount.
-  [[nodiscard]] std::vector<pid_t> list_read_write_openers(InodeId inode_id) const;
+  // Visits every handle of the mount.
   [[nodiscard]] std::vector<uint64_t> list_handles(InodeId inode_id, FileUse use) const;
 
  private:

@@ -2,20 +2,45 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
 #include <span>
+#include <utility>
+#include <vector>
 
 #include "base/result.h"
 #include "client/client.h"
+#include "fuse/process/descriptors.h"
 #include "fuse/process/handle_table.h"
 
 namespace epochfs::fuse {
 
-// Fails with EIO if one of the threads may still rely on a file lock that was lost with an earlier
-// session. A lock does not say which files it protects, so such a thread may change none. That
-// applies to the process that opened the locked file and to its descendants, until they have closed
-// the file. It reads /proc only while a handle with a lost lock is open.
-[[nodiscard]] Result<void> check_no_lost_lock(const client::Client& client,
-                                              const HandleTable& handles,
-                                              std::span<const pid_t> thread_ids);
+// Finds the holders of the file locks that were lost with an earlier session, for one request.
+class LostLockCheck {
+ public:
+  explicit LostLockCheck(dev_t device_number) : device_number_(device_number) {}
+
+  // Fails with EIO if one of the threads may still rely on a lost lock. A lock does not say which
+  // files it protects, so such a thread may change none. That applies to each process that has a
+  // descriptor with the lock's handle, and to its descendants.
+  [[nodiscard]] Result<void> check_threads(const client::Client& client, const HandleTable& handles,
+                                           std::span<const pid_t> thread_ids);
+  // Once a check has failed, no result is final until this returns null.
+  [[nodiscard]] HandleCandidates* find_unprobed_candidates();
+
+ private:
+  const std::optional<std::vector<int>>& get_descriptors(pid_t process_id, uint64_t file_handle,
+                                                         InodeId inode_id);
+  [[nodiscard]] bool may_rely_on_handle(const std::vector<pid_t>& process_ids, uint64_t file_handle,
+                                        const FileHandle& handle);
+
+  dev_t device_number_;
+  std::map<std::pair<pid_t, uint64_t>, HandleCandidates> candidates_;  // By process and handle.
+  // By thread and handle. A request must not fail a repeated check after its mutation.
+  std::set<std::pair<pid_t, uint64_t>> passed_checks_;
+  bool has_failed_ = false;
+};
 
 }  // namespace epochfs::fuse

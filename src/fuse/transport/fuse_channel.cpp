@@ -50,8 +50,8 @@ void wait_for_phase_end(const std::atomic<uint64_t>& phase) {
   }
 }
 
-void fail_revoked_request(int device_descriptor, const char* request) {
-  fuse_out_header reply{.len = sizeof(reply), .error = -EIO};
+void fail_revoked_request(int device_descriptor, const char* request, std::errc code) {
+  fuse_out_header reply{.len = sizeof(reply), .error = -static_cast<int>(code)};
   std::memcpy(&reply.unique, request + offsetof(fuse_in_header, unique), sizeof(reply.unique));
   write_reply(device_descriptor, {reinterpret_cast<const char*>(&reply), sizeof(reply)});
 }
@@ -363,11 +363,11 @@ void FuseChannel::dispatch_request(Worker& worker, DispatchScope& scope) {
     has_direct_mappings_ |= offers_direct_mappings(buffer);
     if (is_refusing_) {
       scope.refuse_request();
-    } else if (const std::optional<InodeId> inode_id = node_ids_->translate_request(buffer)) {
+    } else if (const Result<InodeId> inode_id = node_ids_->translate_request(buffer)) {
       dispatched_inode_id_ = *inode_id;
       fuse_session_process_buf(session_, &request);
     } else {
-      fail_revoked_request(fuse_session_fd(session_), buffer);
+      fail_revoked_request(fuse_session_fd(session_), buffer, inode_id.error().code);
     }
   };
   const auto run_locked = [&] { scope.collect_replies([&] { serializer_(run_handler); }); };

@@ -1,12 +1,13 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <atomic>
 #include <cstdint>
-#include <optional>
 
 #include "base/mutex.h"
+#include "base/result.h"
 #include "model/identifiers.h"
 
 namespace epochfs::fuse {
@@ -22,17 +23,20 @@ class NodeIdTable {
   [[nodiscard]] bool is_revoked(uint64_t node_id) const {
     return get_node_id(get_inode_id(node_id)) != node_id;
   }
-  void revoke_node_id(InodeId inode_id);
+  // With `restarts_calls`, a request without a file handle gets ESTALE instead of EIO, after which
+  // the kernel looks its path up again.
+  void revoke_node_id(InodeId inode_id, bool restarts_calls = false);
   // Replaces the node ids in a request by inode ids, except those that the kernel forgets. Returns
-  // the inode to which it is addressed, or nothing if it uses a revoked id and closes no
+  // the inode to which it is addressed. Fails if it uses a revoked id and closes no
   // descriptor.
-  [[nodiscard]] std::optional<InodeId> translate_request(char* request) const;
+  [[nodiscard]] Result<InodeId> translate_request(char* request) const;
 
  private:
   std::atomic<uint64_t> revocation_count_ = 0;
   mutable Mutex mutex_;
   absl::flat_hash_map<InodeId, uint64_t> node_ids_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<uint64_t, InodeId> inode_ids_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<uint64_t> restarting_node_ids_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace epochfs::fuse

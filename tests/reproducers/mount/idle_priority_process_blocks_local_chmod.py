@@ -5,11 +5,13 @@ under SCHED_IDLE. Eight normal processes, like a build, start on its CPU. A proc
 CPUs, as the daemon may, then changes the mode of a new file in another directory.
 Expected: each chmod returns within 3 s.
 Control: the process lists a directory of another file system.
+With --unprivileged the daemons have no root.
 """
 
 import os
 import random
 import signal
+import sys
 import time
 
 from support.cluster import start_cluster
@@ -58,4 +60,4 @@ def run_case():
         )
 
 
-run_reproducer(run_case)
+run_reproducer(run_case, is_unprivileged="--unprivileged" in sys.argv)

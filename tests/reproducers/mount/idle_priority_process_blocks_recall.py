@@ -5,11 +5,13 @@ SCHED_IDLE. One second later, eight normal processes, like a build, start on its
 may use all CPUs. Mount 0 then writes a file in another directory, which mount 1 has read.
 Expected: that write returns within 8 s, and mount 1 keeps its session.
 Control: the process lists a directory of another file system.
+With --unprivileged the daemons have no root.
 """
 
 import os
 import random
 import signal
+import sys
 import time
 
 from support.cluster import start_cluster
@@ -65,4 +67,4 @@ def run_case():
         )
 
 
-run_reproducer(run_case)
+run_reproducer(run_case, is_unprivileged="--unprivileged" in sys.argv)

@@ -1,0 +1,101 @@
+#include "fuse/process/descriptors.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <filesystem>
+#include <fstream>
+#include <string>
+#include <utility>
+
+#include "fuse/transport/mount_locator.h"
+#include "system/mount_table.h"
+#include "system/thread_files.h"
+
+namespace epochfs::fuse {
+namespace {
+
+bool is_mount_of_device(pid_t process_id, std::string_view mount_id, dev_t device_number) {
+  const std::string device_text = fmt::format("{}:{}", major(device_number), minor(device_number));
+  std::ifstream table = system::open_thread_file(process_id, "mountinfo");
+  for (std::string line; std::getline(table, line);) {
+    if (line.starts_with(fmt::format("{} ", mount_id))) {
+      return std::ranges::all_of(system::parse_mount_table(line), [&](const auto& entry) {
+        return entry.device_number == device_text;
+      });
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+// Reads fdinfo, because a stat of a descriptor could wait for its file system.
+std::optional<std::vector<int>> list_descriptors(pid_t process_id, const MountedFile& file) {
+  std::vector<int> descriptors;
+  const std::string inode_number = std::to_string(file.inode_id);
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(system::get_thread_path(process_id, "fdinfo"),
+                                                 error);
+       entry != end(entry); entry.increment(error)) {
+    std::ifstream fields(entry->path());
+    std::string mount_id;
+    for (std::string field, value; fields >> field >> value;) {
+      if (field == "mnt_id:") {
+        mount_id = value;
+      } else if (field == "ino:" && value == inode_number &&
+                 is_mount_of_device(process_id, mount_id, file.device_number)) {
+        descriptors.push_back(std::stoi(entry->path().filename()));
+        break;
+      }
+    }
+  }
+  return error == std::errc::permission_denied ? std::nullopt : std::optional(descriptors);
+}
+
+FileDescriptor duplicate_descriptor(pid_t process_id, int descriptor) {
+  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
+  return FileDescriptor(
+      process.is_valid() ? static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0))
+                         : -1);
+}
+
+std::optional<bool> is_descriptor_of_file(int descriptor, const MountedFile& file) {
+  const struct statx status = read_status(descriptor, AT_STATX_DONT_SYNC);
+  if (status.stx_mask == 0) {
+    return std::nullopt;
+  }
+  return makedev(status.stx_dev_major, status.stx_dev_minor) == file.device_number &&
+         status.stx_ino == file.inode_id;
+}
+
+std::vector<FileDescriptor> probe_candidates(HandleCandidates& candidates) {
+  std::vector<FileDescriptor> duplicates;
+  const auto has_other_handle = [&](int descriptor) {
+    FileDescriptor owner = duplicate_descriptor(candidates.process_id, descriptor);
+    if (!owner.is_valid()) {
+      return errno == EBADF || errno == ESRCH;  // It has been closed.
+    }
+    const int duplicate = duplicates.emplace_back(std::move(owner)).get();
+    // The process may have reused the number for a file of another file system.
+    if (const std::optional<bool> is_same_file = is_descriptor_of_file(duplicate, candidates.file);
+        !is_same_file.value_or(false)) {
+      return is_same_file.has_value();
+    }
+    const int result = ioctl(duplicate, kCompareHandleCommand, candidates.file_handle);
+    candidates.has_handle |= result == 1;
+    return result == 0;
+  };
+  candidates.descriptors = list_descriptors(candidates.process_id, candidates.file);
+  if (candidates.descriptors) {
+    std::erase_if(*candidates.descriptors, has_other_handle);
+  }
+  return duplicates;
+}
+
+}  // namespace epochfs::fuse

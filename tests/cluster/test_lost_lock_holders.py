@@ -1,0 +1,143 @@
+"""Only the holders of a lost lock get errors, although other processes have its file open."""
+
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import socket
+import subprocess
+import sys
+from contextlib import contextmanager, suppress
+
+import pytest
+from harness import TIMEOUT_SECONDS, is_daemon_stopped, run_epochfs, wait_until
+from posix_support import add_mount, expect_errno, get_mount_status, needs_root
+
+pytestmark = needs_root
+
+CLUSTER_OPTIONS = {"servers": 1, "edges": 0, "rtt": "2ms", "lease": "3s"}
+PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+
+
+def expire_session(mount, other_mount):
+    (mount / "leased").touch()
+    run_epochfs("flush", mount)
+    status = get_mount_status(mount)
+    os.kill(status["daemon_pid"], signal.SIGSTOP)
+    try:
+        wait_until(lambda: is_daemon_stopped(status["daemon_pid"]))
+        (other_mount / "leased").unlink()  # Waits for the expiry.
+    finally:
+        os.kill(status["daemon_pid"], signal.SIGCONT)
+    old_ids = (None, 0, status["session"]["session_id"])
+    wait_until(lambda: get_mount_status(mount)["session"]["session_id"] not in old_ids)
+
+
+# Sends its inherited descriptor for each byte that it receives.
+DESCRIPTOR_SENDER = """
+import socket, sys
+connection = socket.socket(fileno=0)
+while connection.recv(1):
+    socket.send_fds(connection, [b"x"], [int(sys.argv[1])])
+"""
+
+
+@contextmanager
+def lose_inherited_lock(mount, other_mount):
+    """Yields a socket to a child, which alone has the descriptor of a lost flock of "lock"."""
+    connection, child_connection = socket.socketpair()
+    with open(mount / "lock", "w") as file, child_connection:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        command = [sys.executable, "-c", DESCRIPTOR_SENDER, str(file.fileno())]
+        child = subprocess.Popen(command, stdin=child_connection, pass_fds=[file.fileno()])
+    with child, connection:
+        expire_session(mount, other_mount)
+        yield connection
+
+
+def test_only_the_descriptor_of_a_lost_lock_makes_a_holder(start_cluster):
+    mount, other_mount = start_cluster(**CLUSTER_OPTIONS).mounts
+    (mount / "lock").touch()
+    with (
+        open(mount / "lock", "r+b", buffering=0) as file,
+        lose_inherited_lock(mount, other_mount) as connection,
+    ):
+        file.write(b"old")
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = b"new"
+        assert (other_mount / "lock").read_bytes() == b"new"
+        for index in range(100):  # The daemon's duplicates must not prolong these locks.
+            with open(mount / "lock") as locked_file:
+                fcntl.flock(locked_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                os.close(os.open(mount / str(index), os.O_RDWR | os.O_CREAT | os.O_EXCL))
+                file.write(b"x")
+
+        connection.send(b"x")
+        (lost_descriptor,) = socket.recv_fds(connection, 1, 1)[1]
+        try:
+            with expect_errno(errno.EIO):
+                (mount / "directory").mkdir()
+        finally:
+            with suppress(OSError):
+                os.close(lost_descriptor)
+        (mount / "directory").mkdir()
+
+
+def test_a_descriptor_on_another_mount_makes_no_holder(start_cluster):
+    mount, other_mount = start_cluster(**CLUSTER_OPTIONS).mounts
+    with lose_inherited_lock(mount, other_mount), open(other_mount / "lock"):
+        (mount / "directory").mkdir()
+    assert (other_mount / "directory").is_dir()
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="bug 368: the caller is hidden"
+)
+def test_a_hidden_opener_of_the_file_is_no_holder(start_cluster, tmp_path):
+    cluster = start_cluster(**CLUSTER_OPTIONS, mounts=1)
+    prefix = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"]
+    with (
+        add_mount(cluster, tmp_path, "busy_poll=0", prefix) as mount,
+        lose_inherited_lock(mount, cluster.mounts[0]),
+        open(mount / "lock"),
+    ):
+        try:
+            (mount / "directory").mkdir()
+        except OSError as error:
+            assert error.errno == errno.EIO
+            pytest.fail("mkdir failed with EIO")
+
+
+# Runs each input line as SQL, and prints the result or the name of the error.
+SQLITE_SHELL = """
+import sqlite3, sys
+database = sqlite3.connect("db", isolation_level=None)
+for line in sys.stdin:
+    try:
+        print(database.execute(line).fetchall(), flush=True)
+    except sqlite3.Error as error:
+        print(type(error).__name__, flush=True)
+"""
+
+
+def test_new_sqlite_connections_work_beside_one_that_has_lost_its_locks(start_cluster):
+    mount, other_mount = start_cluster(**CLUSTER_OPTIONS).mounts
+    command = ["prlimit", "--core=0", sys.executable, "-c", SQLITE_SHELL]
+
+    def run_statement(directory, statement):
+        options = {"cwd": directory, "text": True, "timeout": TIMEOUT_SECONDS}
+        return subprocess.check_output(command, input=statement, **options).strip()
+
+    with subprocess.Popen(command, cwd=mount, **PIPES) as holder:
+        holder.stdin.write(b"PRAGMA journal_mode=WAL\nCREATE TABLE log (number)\n")
+        assert [holder.stdout.readline() for _ in range(2)] == [b"[('wal',)]\n", b"[]\n"]
+        with open(mount / "db-shm") as file:
+            os.fsync(file)
+        expire_session(mount, other_mount)
+        for number, directory in enumerate([mount, other_mount, mount]):
+            assert run_statement(directory, f"INSERT INTO log VALUES ({number})") == "[]"
+        output = holder.communicate(b"INSERT INTO log VALUES (-1)\n", TIMEOUT_SECONDS)[0]
+    assert holder.returncode == -signal.SIGBUS or output == b"OperationalError\n"
+    for directory in (mount, other_mount):
+        assert run_statement(directory, "SELECT * FROM log") == "[(0,), (1,), (2,)]"
