@@ -398,6 +398,26 @@ TEST_P(PageCacheRace, AStoreDoesNotSaveTheZerosOfARefreshThatSleptOnAWrite) {
   EXPECT_EQ(remote_.read_file("/d/file").value(), "cbb");
 }
 
+TEST_P(PageCacheRace, AStatDuringALocalExtensionReturnsASizeThatTheKernelHasStored) {
+  bool is_finished = false;
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = kSchedulingDelay;
+    EXPECT_TRUE(write_file(file_, (2 * kPageBytes) + 1, std::string(2 * kPageBytes, 'b')));
+    EXPECT_TRUE(truncate_file(file_, 8 * kPageBytes));
+    is_finished = true;
+  });
+  start_thread(0ms, [&](Thread&) {
+    Inode& inode = file_.get_inode();
+    while (!is_finished) {
+      inode.invalid_mask = kAllFields;
+      const uint64_t size_bytes = stat_file(file_).value().st_size;
+      EXPECT_LE(size_bytes, inode.get_size_bytes());
+      get_scheduler().sleep_for(kSchedulingDelay / 4);
+    }
+  });
+  join_threads();
+}
+
 TEST_P(PageCacheRace, AStatDuringADirectWriteTruncatesNoLaterData) {
   File direct_file;
   start_thread(0ms, [&](Thread&) {

@@ -157,6 +157,12 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
   } else {
     RETURN_IF_ERROR(open_unreachable_inode(request, inode_id));
     RETURN_IF_ERROR(confirm_attributes(request, view, has_file_handle));
+    if (!has_file_handle) {
+      ASSIGN_OR_RETURN(const auto stored_size_bytes, follow_local_extension(request, view));
+      if (stored_size_bytes) {
+        return AttributeReply{.inode = view, .kernel_size_bytes = stored_size_bytes};
+      }
+    }
   }
   if (const auto entry = moved_entries_.find({inode_id, request.thread_id});
       entry != moved_entries_.end() && !entry->second.is_absent) {

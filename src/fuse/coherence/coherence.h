@@ -363,6 +363,7 @@ class Coherence final : public client::UpperCache {
     std::optional<KernelAttributes> attributes;  // In the reply to a SETATTR.
     bool is_misplaced = false;                   // It is an announced append at an outdated size.
     uint64_t probed_sequence = 0;                // `request_sequence` at the last probe.
+    uint64_t stored_size_bytes = 0;              // See follow_local_extension.
     // The size of the file after the last request, if that may be a part of a longer append.
     std::optional<uint64_t> append_end_offset;
     std::shared_ptr<const Punch> punch;
@@ -650,6 +651,10 @@ class Coherence final : public client::UpperCache {
   Result<void> follow_other_fills(Request& request, const Resize& resize);
   void find_punched_parts(Request& write_back);
   Result<std::string> apply_punched_parts(Request& write_back, std::string_view data);
+
+  // local_extensions.cpp
+  Result<std::optional<uint64_t>> follow_local_extension(Request& request,
+                                                         const client::InodeView& view);
 
   // resizes.cpp
   void track_locked_resize(const Request& request, uint64_t size_bytes);
