@@ -119,23 +119,34 @@ def test_asynchronous_append_with_an_unknown_flag_fails_once(directories):
     assert run_at_outdated_size(*directories, append_twice).removesuffix(record) == b"..--"
 
 
-fails_untraced = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="bug 420: the writer is hidden"
-)
-
-
 @needs_x86_64
-@pytest.mark.parametrize(
-    "is_hidden", [False, pytest.param(True, marks=[needs_root, fails_untraced])]
-)
-def test_failed_asynchronous_write_removes_no_concurrent_append(request, directories, is_hidden):
+@pytest.mark.parametrize("access_mode", [os.O_WRONLY, os.O_RDWR])
+@pytest.mark.parametrize("is_hidden", [False, pytest.param(True, marks=needs_root)])
+def test_failed_asynchronous_write_removes_no_concurrent_append(
+    request, directories, is_hidden, access_mode
+):
     def write_invalid_buffer(file):
         with expect_errno(errno.EFAULT):
             submit_transfer(IOCB_CMD_PWRITE, file.fileno(), (ctypes.c_char * 1).from_address(8), 2)
 
-    flags = os.O_WRONLY | os.O_DIRECT
+    flags = access_mode | os.O_DIRECT
     directory = request.getfixturevalue("untracing_directory") if is_hidden else directories[0]
     assert run_at_outdated_size(directory, directories[1], write_invalid_buffer, flags) == b"..--"
+
+
+@needs_root
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR])
+def test_hidden_caller_truncates_to_a_former_size(directories, untracing_directory, flags):
+    content = run_at_outdated_size(
+        untracing_directory, directories[1], lambda file: file.truncate(2), flags
+    )
+    assert content == b".."
+    with open(os.open(untracing_directory / "file", flags), "wb", buffering=0) as file:
+        for _ in range(3):
+            with open(directories[1] / "file", "ab") as remote_file:
+                remote_file.write(b"--")
+            file.truncate(2)
+            assert (directories[1] / "file").read_bytes() == b".."
 
 
 @needs_root

@@ -381,7 +381,13 @@ bool RecordingProcess::truncate_descriptor(Descriptor& descriptor, uint64_t cell
   Call call =
       start_call(SYS_ftruncate, fmt::format("truncate to {} cells", cell_count), descriptor);
   record_truncation(call, cell_count);
-  const Result<void> result = truncate_file(descriptor.file, cell_count * kCellBytes);
+  const uint64_t refusal_count = get_probe_counter("fuse.write_rollback_refused");
+  Result<void> result = truncate_file(descriptor.file, cell_count * kCellBytes);
+  if (get_error(result) == ESTALE && machine_.scheduler.get_current_thread().is_hidden &&
+      get_probe_counter("fuse.write_rollback_refused") != refusal_count) {
+    PROBE("check.excluded_truncation");
+    result.error().message = kAmbiguousWriteMessage;
+  }
   descriptor.has_unsaved_writes |= result.has_value();
   return finish_call(std::move(call), result, {}, &descriptor);
 }

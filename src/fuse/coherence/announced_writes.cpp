@@ -43,9 +43,9 @@ Result<bool> Coherence::announce_write(Request& request, client::Operation& oper
   if (inode->mappable_count != 0) {
     return prepare_announced_write(request, operation, inode_id);
   }
-  if (request.holds_inode_lock) {  // A fallocate through a direct handle.
-    RETURN_IF_ERROR(confirm_size(request, operation, inode_id));
-  }
+  // A fallocate through a direct handle, or an unknown call.
+  RETURN_IF_ERROR(confirm_size(request, operation, inode_id));
+  record_announcement(request, inode_id, inode->reported.size_bytes);
   return true;
 }
 
@@ -206,8 +206,9 @@ bool Coherence::take_refusal(InodeId inode_id, pid_t thread_id) {
 // The call may change the cached data from `size_bytes` on without a request.
 void Coherence::record_announcement(const Request& request, InodeId inode_id, uint64_t size_bytes,
                                     bool is_misplaced) {
-  if (const KernelInode* inode = inodes_.find_inode(inode_id);
-      inode == nullptr || inode->mappable_count == 0) {
+  const KernelInode& inode = *inodes_.find_inode(inode_id);
+  announced_sizes_[inode_id] = inode.reported.size_bytes;
+  if (inode.mappable_count == 0) {
     return;
   }
   // A write would hold the lock of the inode.

@@ -215,6 +215,9 @@ Result<client::InodeView> Coherence::set_attributes(Request& request, client::Op
     }
     inode->reported = attributes;  // The kernel never ignores this reply.
     inode->min_size_bytes = std::min(inode->min_size_bytes, inode->reported.size_bytes);
+    if (request.is_truncation && inode->open_count != 0) {
+      announced_sizes_[inode_id] = view.get_size_bytes();
+    }
   }
   return view;
 }

@@ -70,6 +70,8 @@ void Coherence::start_request(Request& request) {
   end_previous_resizes(request);
   if (request.kind == RequestKind::kWriteBack) {
     find_punched_parts(request);
+  } else if (request.is_truncation) {
+    record_announced_size(request);
   }
 }
 

@@ -142,6 +142,9 @@ class Coherence final : public client::UpperCache {
   // The same for the object of an entry that is removed or replaced, if it has another link.
   Result<void> prepare_removal(Request& request, client::Operation& operation, InodeId parent_id,
                                std::string_view name);
+  // Returns the size for set_attributes, if a SETATTR with a file handle requests `size_bytes`.
+  Result<uint64_t> resolve_truncation_size(Request& request, client::Operation& operation,
+                                           uint64_t size_bytes);
   // Must succeed before set_attributes in the same attempt, and again before a later reply.
   Result<void> prepare_setattr(Request& request, client::Operation& operation, InodeId inode_id,
                                std::optional<uint64_t> size_bytes);
@@ -588,8 +591,7 @@ class Coherence final : public client::UpperCache {
   Result<void> follow_revalidations(Request& open, InodeId inode_id);
 
   // truncations.cpp
-  Result<void> refuse_write_rollback(Request& request, const KernelInode& inode,
-                                     uint64_t size_bytes);
+  void record_announced_size(Request& truncation);
   Result<void> prepare_truncation(Request& request, client::Operation& operation,
                                   KernelInode& inode, uint64_t size_bytes);
   Result<void> raise_outdated_size(Request& request, client::Operation& operation, InodeId inode_id,
@@ -722,6 +724,8 @@ class Coherence final : public client::UpperCache {
   Resizes refresh_resizes_;
   Resizes announced_writes_;  // `is_applied` tells that the call has sent its WRITE or FALLOCATE.
   absl::flat_hash_map<InodeId, AppendState> append_states_;
+  // The size of each open file at its last announcement, write or truncation.
+  absl::flat_hash_map<InodeId, uint64_t> announced_sizes_;
   // The thread of each file's last direct WRITE, if that failed and it has announced no call since.
   absl::flat_hash_map<InodeId, pid_t> failed_writer_ids_;
   std::multimap<InodeId, ByteRange> unzeroed_ranges_;  // See fill_during_punch.

@@ -149,6 +149,7 @@ void Coherence::close_file(InodeId inode_id, const OpenMode& mode) {
   client_->stop_watch(inode_id);
   inode->has_extending_write = false;
   failed_writer_ids_.erase(inode_id);
+  announced_sizes_.erase(inode_id);
   end_locked_resize(inode_id);
   if (std::exchange(inode->has_recalled_name, false)) {
     inodes_.release_file(inode_id);

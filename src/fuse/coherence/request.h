@@ -73,6 +73,11 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   uint64_t append_end_offset = 0;     // Of this direct WRITE, if it was appended beyond its offset.
   // Stores below this offset may be queued behind this truncation, and have lost their session.
   uint64_t lost_stores_end_offset = 0;
+  // See Coherence::resolve_truncation_size.
+  std::optional<uint64_t> announced_size_bytes;
+  std::optional<uint64_t> kept_size_bytes;
+  bool has_announced_size = false;  // The kernel still had that size when this request arrived.
+  DataChange truncating_call = DataChange::kNone;
   // The inodes that this removal or rename changes either only in the kernel or only in the client.
   std::vector<InodeId> misapplied_inode_ids;
   InodeId renamed_inode_id = 0;  // Of a rename whose source dentry is current.

@@ -20,7 +20,6 @@ Result<void> Coherence::prepare_setattr(Request& request, client::Operation& ope
   }
   RETURN_IF_ERROR(follow_lookups(request, operation, inode_id));
   if (size_bytes) {
-    RETURN_IF_ERROR(refuse_write_rollback(request, *inode, *size_bytes));
     return prepare_truncation(request, operation, *inode, *size_bytes);
   }
   // Only the lock of the inode shows when an unknown thread has applied its reply.
@@ -31,27 +30,53 @@ Result<void> Coherence::prepare_setattr(Request& request, client::Operation& ope
   return confirm_size(request, operation, inode_id);
 }
 
-// If an extending write with O_DIRECT or from a submission queue fails, fuse_direct_IO truncates
-// the file to the kernel's size. That would remove what another client has appended. The kernel
-// ignores the error. Unlike a truncation by a program, this one follows no GETXATTR.
-Result<void> Coherence::refuse_write_rollback(Request& request, const KernelInode& inode,
-                                              uint64_t size_bytes) {
-  if (request.is_classified || inode.open_count == 0 || !inode.may_append_at(size_bytes)) {
-    request.is_classified = true;
-    return {};
+// If an extending write with O_DIRECT fails, fuse_direct_IO truncates the file to the kernel's
+// size. That rollback would remove what another client has appended. The kernel ignores its error.
+//
+// An untraceable ftruncate sends the same request, but always follows an announcement, which has
+// confirmed the kernel's size. If it sets that size, it takes effect at that announcement.
+Result<uint64_t> Coherence::resolve_truncation_size(Request& request, client::Operation& operation,
+                                                    uint64_t size_bytes) {
+  const InodeId inode_id = request.file_id;
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode == nullptr || operation.get_pending_mutation() != nullptr) {
+    return request.kept_size_bytes.value_or(size_bytes);
   }
-  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  if (!request.is_classified && inode->may_append_at(size_bytes)) {
+    ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+    const auto writer = failed_writer_ids_.find(inode_id);
+    const bool is_write = call.is_write || (writer != failed_writer_ids_.end() &&
+                                            writer->second == request.thread_id);
+    request.truncating_call = is_write ? DataChange::kAtOffset : call.data_change;
+  }
   request.is_classified = true;
-  // A write with an invalid buffer fails without a request.
-  const auto writer = failed_writer_ids_.find(request.file_id);
-  if (!call.is_write &&
-      (writer == failed_writer_ids_.end() || writer->second != request.thread_id)) {
-    return {};
+  if (request.truncating_call == DataChange::kNone) {
+    return size_bytes;
+  }
+  ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
+  const bool is_unknown = request.truncating_call == DataChange::kUnknown;
+  if (is_unknown && request.announced_size_bytes == size_bytes) {
+    return request.kept_size_bytes.emplace(view.get_size_bytes());
+  }
+  // A thread that truncates its new core file still shows the call that its signal has ended.
+  if (size_bytes == view.get_size_bytes() ||
+      (is_unknown && (request.has_announced_size || !inode->is_recent_size(size_bytes)))) {
+    return size_bytes;
   }
   PROBE("fuse.write_rollback_refused");
-  return make_error(std::errc::operation_canceled,
-                    "a failed write must not truncate inode_id={} to size_bytes={}",
-                    request.file_id, size_bytes);
+  return make_error(std::errc{ESTALE},
+                    "a failed write may be truncating inode_id={} to its outdated size_bytes={}",
+                    inode_id, size_bytes);
+}
+
+// Runs when `truncation` arrives, because a later announcement belongs to another call.
+void Coherence::record_announced_size(Request& truncation) {
+  const auto size = announced_sizes_.find(truncation.file_id);
+  const KernelInode* inode = inodes_.find_inode(truncation.file_id);
+  if (size != announced_sizes_.end() && inode != nullptr) {
+    truncation.announced_size_bytes = size->second;
+    truncation.has_announced_size = inode->reported.size_bytes == size->second;
+  }
 }
 
 Result<void> Coherence::prepare_truncation(Request& request, client::Operation& operation,

@@ -66,6 +66,12 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   }
   inode->has_extending_write |= range.end > inode->reported.size_bytes;
   inode->reported.size_bytes = std::max(inode->reported.size_bytes, range.end);
+  // This call has the lock of the inode, so a later rollback uses at least the size that it stores.
+  if (const auto view = operation.peek_attributes(inode_id);
+      view && view->get_size_bytes() == inode->reported.size_bytes &&
+      (inode->is_size_confirmed || range.end == view->get_size_bytes())) {
+    announced_sizes_[inode_id] = view->get_size_bytes();
+  }
   if (inode->open_count == 1) {  // No call on another handle can lower the size later.
     inode->min_size_bytes = std::max(inode->min_size_bytes, range.end);
   }

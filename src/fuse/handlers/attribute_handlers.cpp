@@ -171,6 +171,10 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
   RETURN_IF_ERROR(
       adapter.get_process_checks().check_changes(request, operation, inode_id, changes));
   Coherence& coherence = adapter.get_coherence();
+  if (file_handle && changes.size_bytes) {
+    ASSIGN_OR_RETURN(changes.size_bytes,
+                     coherence.resolve_truncation_size(request, operation, *changes.size_bytes));
+  }
   RETURN_IF_ERROR(coherence.prepare_setattr(request, operation, inode_id, changes.size_bytes));
   ASSIGN_OR_RETURN(const client::InodeView inode,
                    coherence.set_attributes(request, operation, inode_id, changes));
