@@ -79,7 +79,7 @@ def test_each_resize_reaches_the_other_kernel(directories, flags):
             (70_000, lambda: os.posix_fallocate(writer, 0, 70_000)),
             (65_536, lambda: os.ftruncate(writer, 65_536)),
             (0, lambda: (directories[0] / "file").write_bytes(b"")),
-            (3 << 20, lambda: os.pwrite(writer, b"x" * (3 << 20), 0)),
+            (3 << 20, lambda: os.pwrite(writer, bytes(3 << 20), 0)),
         ]:
             resize()
             assert get_kernel_size(watcher) == size

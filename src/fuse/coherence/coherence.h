@@ -370,6 +370,7 @@ class Coherence final : public client::UpperCache {
     bool is_misplaced = false;                   // It is an announced append at an outdated size.
     uint64_t probed_sequence = 0;                // `request_sequence` at the last probe.
     uint64_t stored_size_bytes = 0;              // See follow_local_extension.
+    bool has_loaded_buffer = false;              // See load_write_buffer.
     // The size of the file after the last request, if that may be a part of a longer append.
     std::optional<uint64_t> append_end_offset;
     std::shared_ptr<const Punch> punch;

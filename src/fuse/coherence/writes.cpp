@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
+#include "fuse/process/write_calls.h"
 
 namespace epochfs::fuse {
 
@@ -40,6 +41,14 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   record_announced_request(request, !result && !request.is_loading);
   if (result || operation.get_pending_mutation() != nullptr) {
     track_locked_resize(request, range.end);
+  }
+  // Each part of this call costs round trips. A fault in its buffer can wait for this request.
+  if (Resize* resize = request.is_pending ? &locked_resizes_.at(inode_id) : nullptr;
+      resize != nullptr && resize->sequence != resize->request_sequence &&
+      !resize->has_loaded_buffer) {
+    const SystemCall call = kernel_.read_system_call(request.thread_id);
+    resize->has_loaded_buffer = call.kind != SystemCallKind::kRunning;
+    kernel_.run_inspection([call] { load_write_buffer(call.thread_id, call.registers); }, [] {});
   }
   ASSIGN_OR_RETURN(const uint64_t offset, std::move(result));
   request.is_written = true;

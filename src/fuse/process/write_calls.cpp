@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -74,6 +75,25 @@ std::optional<bool> is_submitted_append(pid_t thread_id, uint64_t offset, std::s
 bool has_submitted_append(pid_t thread_id) {
   return std::ranges::any_of(list_submissions(thread_id, TransferKind::kWrite),
                              &Submission::is_append);
+}
+
+void load_write_buffer(pid_t thread_id, std::string_view registers) {
+  const auto [number, arguments, is_worker] =
+      parse_call_registers(registers).value_or(CallRegisters{.number = -1});
+  const bool is_vectored = number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2;
+  if (!is_vectored && number != SYS_write && number != SYS_pwrite64) {
+    return;
+  }
+  const uint64_t page_bytes = getpagesize();
+  uint64_t remaining_page_count = INT32_MAX / page_bytes;  // The kernel shortens a longer write.
+  for (const ByteRange& buffer : list_buffers(thread_id, arguments[1], arguments[2], is_vectored)) {
+    for (uint64_t address = buffer.begin; address < buffer.end;
+         address += page_bytes - (address % page_bytes)) {
+      if (remaining_page_count-- == 0 || read_memory(thread_id, {address, address + 1}).empty()) {
+        return;
+      }
+    }
+  }
 }
 
 }  // namespace epochfs::fuse
