@@ -4,8 +4,11 @@
 #include <linux/capability.h>
 #include <unistd.h>
 
+#include <chrono>
+#include <memory>
 #include <string>
 #include <tuple>
+#include <utility>
 
 #include "base/probe.h"
 #include "fuse/handlers/handlers.h"
@@ -16,6 +19,9 @@
 
 namespace epochfs::fuse {
 namespace {
+
+// A drop of pages can wait for another process's request, and so for the servers.
+constexpr Duration kPageDropTimeout = std::chrono::seconds(2);
 
 uint32_t get_access_mask(int open_flags) {
   if (get_file_use(open_flags) == FileUse::kExecute) {
@@ -187,7 +193,11 @@ void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) 
     PROBE("fuse.killed_process_drops_pages");
     // The request is not held, because the pending signal would cancel it before the drop.
     finish_flush = [&adapter, inode_id, finish_flush] {
-      adapter.get_coherence().run_after_write_back(make_object_range(inode_id), finish_flush);
+      const Task finish_once = [task = std::make_shared<Task>(finish_flush)] {
+        std::exchange(*task, [] {})();
+      };
+      adapter.get_coherence().run_after_write_back(make_object_range(inode_id), finish_once);
+      adapter.get_runtime().start_timer(kPageDropTimeout, finish_once);
     };
   }
   run_when_releasable(handle, inode_id, *info, finish_flush);

@@ -5,11 +5,13 @@ is cut off, and the ftruncate of that process waits. A `sleep` with a read-only 
 file is killed.
 Expected: `sleep` exits within 10 s.
 Control: there is no ftruncate.
+With --writable that descriptor has O_RDWR.
 """
 
 import mmap
 import os
 import subprocess
+import sys
 import time
 
 from support.cluster import start_cluster
@@ -35,7 +37,7 @@ def run_case():
     with start_cluster("--servers=1", "--lease=4s", "-o", "busy_poll=0") as cluster:
         write_file(cluster.get_path(1, "file"), b"a" * MIB)
         cluster.flush_mount(1)
-        with open(cluster.get_path(0, "file"), "rb") as file:
+        with open(cluster.get_path(0, "file"), "r+b" if "--writable" in sys.argv else "rb") as file:
             reader = cluster.start_process("sleep", 1000, stdin=file)
         read_descriptor, write_descriptor = os.pipe()
         cluster.start_caller(truncate_during_cut, cluster, write_descriptor)
