@@ -358,3 +358,55 @@ def test_mapping_matches_the_file_after_a_write_was_killed_without_a_request(
         mapping[1:2] = b"s"
         assert os.pread(file.fileno(), 1, 1) == b"s"
     assert (directories[1] / "file").read_bytes()[1:2] == b"s"
+
+
+WRITE_AFTER_INPUT = """
+import os
+os.write(2, b"r")
+os.read(0, 1)
+os.pwrite(1, b"w", 1 << 20)
+"""
+
+
+def test_killed_write_beyond_an_outdated_size_zeroes_no_appended_data(shared_cluster, directories):
+    def send_first_page():
+        try:
+            os.sendfile(target, file.fileno(), 0, 2)
+        except OSError as error:
+            assert error.errno == errno.EIO
+
+    (directories[0] / "file").write_bytes(b"..")
+    with (
+        open(directories[0] / "file", "r+b", buffering=0) as file,
+        open(directories[1] / "file", "r+b", buffering=0) as remote_file,
+        open(os.devnull, "wb") as null_file,
+        subprocess.Popen(
+            [sys.executable, "-Ic", WRITE_AFTER_INPUT],
+            stdin=subprocess.PIPE,
+            stdout=file,
+            stderr=subprocess.PIPE,
+        ) as writer,
+        ThreadPoolExecutor(1) as executor,
+        ThreadPoolExecutor(1) as remote_executor,
+    ):
+        target = null_file.fileno()
+        reader_state = Path(f"/proc/{executor.submit(threading.get_native_id).result()}/wchan")
+        remote_thread_id = remote_executor.submit(threading.get_native_id).result()
+        writer.stderr.read(1)
+        remote_file.write(b"..")
+        with pause_node(shared_cluster, "mount-0"):
+            read = executor.submit(send_first_page)
+            wait_until(lambda: "folio" in reader_state.read_text())
+            writer.stdin.close()
+            wait_for_request(writer.pid)
+            writer.kill()
+            wait_until(
+                lambda: not is_waiting_for_request(writer.pid)
+                or "VmSize" not in Path(f"/proc/{writer.pid}/status").read_text()
+            )
+            append = remote_executor.submit(remote_file.write, b"--")
+            wait_until(lambda: append.done() or is_waiting_for_request(remote_thread_id))
+            os.statvfs(directories[1])  # This request follows the WRITE.
+        append.result()
+        read.result()
+        assert os.pread(file.fileno(), 4, 0) == b"..--"

@@ -647,6 +647,9 @@ class Coherence final : public client::UpperCache {
   void record_raised_size(InodeId inode_id);
   Result<void> follow_announced_write(Request& request, const client::InodeView& view);
 
+  // killed_writes.cpp
+  Result<void> follow_killed_write(Request& fill);
+
   // allocations.cpp
   Result<std::shared_ptr<const Punch>> prepare_punch(Request& request, client::Operation& operation,
                                                      const ByteRange& range);

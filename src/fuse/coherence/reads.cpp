@@ -110,6 +110,7 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
     return poll_request(request);
   }
   RETURN_IF_ERROR(confirm_attributes(request, view));
+  RETURN_IF_ERROR(follow_killed_write(request));
   RETURN_IF_ERROR(fill_during_punch(request, *data));
   record_fill(request, *inode);
   for (Drain& drain : drains_) {

@@ -61,13 +61,13 @@ Result<FuseReply> request_capabilities(Inode& inode) {
   return reply;
 }
 
+std::string make_write_registers() { return fmt::format("{} 0 0 0 0 0", SYS_pwrite64); }
+
 // file_remove_privs. Returns whether its GETXATTR was withdrawn.
 Result<bool> remove_privileges(const File& file) {
   Inode& inode = file.get_inode();
   Thread& thread = inode.machine.scheduler.get_current_thread();
-  thread.descriptor_flags = file.handle->info.flags;
-  const std::string previous_call =
-      std::exchange(thread.system_call, fmt::format("{} 0 0 0 0 0", SYS_pwrite64));
+  const std::string previous_call = std::exchange(thread.system_call, make_write_registers());
   Result<FuseReply> reply = request_capabilities(inode);
   const bool calls_notify_change = reply.has_value();
   if (calls_notify_change) {
@@ -357,13 +357,20 @@ Result<void> write_file(const File& file, uint64_t offset, std::string_view data
   }
   Result<void> result;
   uint64_t written_bytes = 0;
+  inode.machine.scheduler.get_current_thread().descriptor_flags = file.handle->info.flags;
   if (file.handle->info.direct_io != 0) {
     result = write_directly(file, offset, data);
     written_bytes = result ? data.size() : 0;
   } else {
     ASSIGN_OR_RETURN(const bool is_unannounced, remove_privileges(file));
     inode.has_unannounced_write = is_unannounced;
-    clear_gap(inode, inode.get_size_bytes(), offset, is_unannounced);
+    Thread& thread = inode.machine.scheduler.get_current_thread();
+    const std::string previous_call = thread.system_call;
+    if (is_unannounced) {
+      thread.system_call = make_write_registers();
+    }
+    clear_gap(inode, inode.get_size_bytes(), offset, is_unannounced && thread.is_hidden);
+    thread.system_call = previous_call;
     inode.is_size_unstable = inode.get_size_bytes() < offset + data.size();
     while (result && written_bytes < data.size()) {
       result = write_through_pages(file, offset + written_bytes, data.substr(written_bytes))

@@ -207,13 +207,16 @@ Result<PagePointer> read_page(const HandlePointer& handle, uint64_t index) {
   const bool had_blocked_size = blocks_smaller_size();
   const uint64_t hidden_resize_count = get_probe_counter("fuse.fill_blocks_hidden_resize");
   const uint64_t refusal_count = get_probe_counter("fuse.fill_at_ignored_size");
+  const uint64_t killed_write_count = get_probe_counter("fuse.fill_blocks_killed_write");
   const Result<FuseReply> reply = inode.machine.connection.send_request(
       fmt::format("READ {:x} page={}", inode.id, index),
       make_read(inode.id, handle->info, index * kPageBytes, kPageBytes));
   finish_read(inode, {&page, 1}, request_version, reply);
   if (!reply && reply.error().code == std::errc::io_error &&
-      (had_blocked_size || blocks_smaller_size()) &&
-      get_probe_counter("fuse.fill_at_ignored_size") != refusal_count) {
+      (((had_blocked_size || blocks_smaller_size()) &&
+        get_probe_counter("fuse.fill_at_ignored_size") != refusal_count) ||
+       (inode.has_unannounced_write &&
+        get_probe_counter("fuse.fill_blocks_killed_write") != killed_write_count))) {
     PROBE("check.excluded_fill");
     return make_error(std::errc::io_error, "{}", kUnannouncedWriteMessage);
   }

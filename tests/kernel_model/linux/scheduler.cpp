@@ -15,6 +15,8 @@ constexpr std::chrono::duration<double> kTickDuration = 4ms;
 // Thread ids start above the kernel's limit, so none is that of the test process.
 constexpr pid_t kThreadIdsPerMachine = 10'000'000;
 
+pid_t running_thread_id = 0;
+
 std::map<pid_t, Thread*>& get_all_threads() {
   static std::map<pid_t, Thread*> threads;
   return threads;
@@ -31,6 +33,17 @@ Thread* find_thread(std::string_view name) {
   const auto thread = std::ranges::find_if(
       get_all_threads(), [name](const auto& entry) { return entry.second->name == name; });
   return thread == get_all_threads().end() ? nullptr : thread->second;
+}
+
+std::vector<pid_t> list_visible_threads() {
+  std::vector<pid_t> thread_ids;
+  for (const auto& [thread_id, thread] : get_all_threads()) {
+    if (!thread->is_hidden &&
+        thread_id / kThreadIdsPerMachine == running_thread_id / kThreadIdsPerMachine) {
+      thread_ids.push_back(thread_id);
+    }
+  }
+  return thread_ids;
 }
 
 Scheduler::Scheduler(SimulatedWorld& world, uint32_t machine_index, const SchedulerOptions& options)
@@ -68,6 +81,7 @@ void Scheduler::make_runnable(Thread& thread) {
   }
   tasks_.schedule_task(delay + thread.scheduling_delay, [this, &thread] {
     current_thread_ = &thread;
+    running_thread_id = thread.id;
     thread.fiber.resume_execution();
     current_thread_ = nullptr;
     if (thread.fiber.has_returned()) {

@@ -56,6 +56,8 @@ struct Thread {
 // Returns a thread of any machine, or nullptr if it has exited.
 [[nodiscard]] Thread* find_thread(pid_t thread_id);
 [[nodiscard]] Thread* find_thread(std::string_view name);
+// Returns the threads that /proc shows to the current one.
+[[nodiscard]] std::vector<pid_t> list_visible_threads();
 
 struct SchedulerOptions {
   uint64_t preemption_percent = 0;  // At each call of allow_preemption.

@@ -54,8 +54,7 @@ std::optional<std::string> make_thread_file(const Thread& thread, std::string_vi
 // Returns a path that is absent, because only open_thread_file is modeled.
 std::string get_thread_path(pid_t /*thread_id*/, std::string_view /*name*/) { return {}; }
 
-// SimulatedNotifier asks the scheduler instead.
-std::vector<pid_t> list_other_threads() { return {}; }
+std::vector<pid_t> list_other_threads() { return kernel_model::list_visible_threads(); }
 
 std::ifstream open_thread_file(pid_t thread_id, std::string_view name) {
   const Thread* thread = kernel_model::find_thread(thread_id);

@@ -1,0 +1,89 @@
+// Cached writes whose announcement a fatal signal has withdrawn.
+//
+// Such a call still zeroes the pages from the kernel's size up to its offset, and sleeps on their
+// fills. If that size was outdated, it would zero the data of another client.
+
+#include <fcntl.h>
+
+#include <functional>
+#include <memory>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+#include "fuse/process/call_registers.h"
+#include "fuse/process/thread_status.h"
+#include "fuse/process/write_calls.h"
+#include "system/thread_files.h"
+
+namespace epochfs::fuse {
+namespace {
+
+bool is_in_killed_call(pid_t thread_id) {
+  const std::optional<ThreadStatus> status = read_thread_status(thread_id);
+  return status && status->has_fatal_signal && (status->is_runnable || status->is_uninterruptible);
+}
+
+// A direct write and an append zero nothing. Nor does a call that has yet to get the inode's lock.
+bool may_zero_gap(const SystemCall& call) {
+  const WritePosition position = parse_write_position(call.registers, /*has_append_flag=*/false);
+  if (position != WritePosition::kOffset) {
+    return position != WritePosition::kEndOfFile;
+  }
+  std::string wait_function;
+  system::open_thread_file(call.thread_id, "wchan") >> wait_function;
+  const uint64_t descriptor = parse_call_registers(call.registers).value().arguments[0];
+  const uint64_t flags =
+      read_descriptor_field(call.thread_id, descriptor, "flags:").value_or(O_RDWR);
+  return call.data_change == DataChange::kAtOffset && (flags & O_ACCMODE) != O_WRONLY &&
+         !wait_function.starts_with("rwsem_down_write");
+}
+
+}  // namespace
+
+// Postpones `fill` while such a write may have held the lock of the inode since before the last
+// raise_size. Fails if that write is stalled.
+Result<void> Coherence::follow_killed_write(Request& fill) {
+  const InodeId inode_id = fill.file_id;
+  const auto state = append_states_.find(inode_id);
+  if (state == append_states_.end() || state->second.raise_sequence == 0 ||
+      fill.range.end <= inodes_.find_inode(inode_id)->outdated_sizes.begin ||
+      announced_writes_.contains(inode_id) || has_held_request(inode_id, [](const Request& other) {
+        return other.holds_inode_lock || other.is_truncation ||
+               other.kind == RequestKind::kCachedWrite || other.kind == RequestKind::kDirectWrite;
+      })) {
+    return {};
+  }
+  const uint64_t raise_sequence = state->second.raise_sequence;
+  if (std::exchange(fill.scanned_raise_sequence, raise_sequence) != raise_sequence) {
+    const auto thread_ids = std::make_shared<std::vector<pid_t>>();
+    kernel_.run_inspection(
+        [thread_ids] {
+          *thread_ids = system::list_other_threads();
+          std::erase_if(*thread_ids, std::not_fn(is_in_killed_call));
+        },
+        [&fill, thread_ids, resume = make_resume_task(fill)] {
+          fill.killed_thread_ids = std::move(*thread_ids);
+          resume();
+        });
+    return tl::unexpected(Error{kPostponed});
+  }
+  for (std::vector<pid_t>& thread_ids = fill.killed_thread_ids; !thread_ids.empty();
+       thread_ids.pop_back()) {
+    ASSIGN_OR_RETURN(const SystemCall call, inspect_thread(fill, thread_ids.back()));
+    if (may_zero_gap(call) && is_in_killed_call(call.thread_id)) {
+      RETURN_IF_ERROR(
+          follow_resize(fill, inode_id, {.sequence = raise_sequence, .thread_id = call.thread_id}));
+      if (call.kind == SystemCallKind::kRunning) {
+        continue;  // It does not sleep on this fill.
+      }
+      PROBE("fuse.fill_blocks_killed_write");
+      return make_error(std::errc::io_error,
+                        "the killed thread_id={} may zero offset={} of inode_id={}", call.thread_id,
+                        fill.range.begin, inode_id);
+    }
+  }
+  return {};
+}
+
+}  // namespace epochfs::fuse
