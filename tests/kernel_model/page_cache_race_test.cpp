@@ -1041,6 +1041,24 @@ TEST_P(PageCacheRace, AStoreOfZerosIsKeptBesideAStalledRefresh) {
   EXPECT_EQ(remote_.read_file("/d/file"), std::string("a\0", 2));
 }
 
+TEST_P(PageCacheRace, AFaultSucceedsBesideARefreshThatStallsAfterItsTruncation) {
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = kPageBytes + 1}));
+  start_thread(0ms, [&](Thread&) {
+    const PagePointer page = grab_page(file_.get_inode(), 0);
+    get_scheduler().sleep_for(2s);
+    page->is_locked = false;
+  });
+  start_thread(1ms, [&](Thread&) {
+    ASSERT_OK(stat_file(file_));
+    ASSERT_OK(write_file(open_file(mount_.get_machine(), "d/file", O_WRONLY).value(),
+                         kPageBytes + 1, "s"));
+    const Result<PagePointer> page = access_mapping(file_, 1, /*is_store=*/false);
+    ASSERT_TRUE(page);
+    EXPECT_EQ((*page)->data.substr(0, 2), "as");
+  });
+  join_threads();
+}
+
 TEST_P(PageCacheRace, ARefreshForAFillZeroesNoAppendedData) {
   constexpr uint64_t kSizeBytes = kPageBytes / 2;
   start_thread(0ms, [&](Thread&) {

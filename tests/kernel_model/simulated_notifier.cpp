@@ -184,7 +184,8 @@ std::optional<fuse::KernelAttributes> SimulatedNotifier::read_after_refresh(
   }
   const struct stat initial = inode->attributes;
   *has_returned = false;
-  start_job("force_sync", [inode, has_returned]() -> Task {
+  start_job("force_sync", [this, inode, has_returned]() -> Task {
+    machine_.scheduler.get_current_thread().has_visible_stack = is_root_;
     std::ignore = fetch_attributes(*inode);
     *has_returned = true;
     return nullptr;

@@ -678,6 +678,7 @@ class Coherence final : public client::UpperCache {
   void watch_locked_resize(InodeId inode_id);
   [[nodiscard]] bool may_progress(InodeId inode_id, const Resize& resize);
   Result<void> follow_resize(Request& request, InodeId inode_id, const Resize& resize);
+  [[nodiscard]] bool has_refresh_truncated(InodeId inode_id) const;
   Result<void> follow_page_truncation(Request& fill, const Resize& resize,
                                       const client::InodeView& view);
   Result<void> prepare_extension(Request& request, client::Operation& operation, InodeId inode_id,

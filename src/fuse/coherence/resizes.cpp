@@ -14,6 +14,7 @@
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
 #include "fuse/process/thread_status.h"
+#include "fuse/transport/thread_state.h"
 #include "system/thread_files.h"
 
 namespace epochfs::fuse {
@@ -225,6 +226,17 @@ Result<void> Coherence::follow_resize(Request& request, InodeId inode_id, const 
   return tl::unexpected(Error{kPostponed});
 }
 
+// A refresh truncates the pages first, and then only writes them back and drops them.
+bool Coherence::has_refresh_truncated(InodeId inode_id) const {
+  const auto refresh = refresh_resizes_.find(inode_id);
+  if (refresh == refresh_resizes_.end() || activities_.at(inode_id).refresh_call_count != 1) {
+    return false;
+  }
+  const std::string stack = read_kernel_stack(refresh->second.thread_id);
+  return stack.find("statx") != std::string::npos &&
+         stack.find("invalidate_inode_pages2") != std::string::npos;
+}
+
 // The file has grown although `resize` may still zero or remove the pages beyond its size. A fill
 // of those pages waits for it, and fails if it is stalled.
 Result<void> Coherence::follow_page_truncation(Request& fill, const Resize& resize,
@@ -235,6 +247,9 @@ Result<void> Coherence::follow_page_truncation(Request& fill, const Resize& resi
   }
   watch_locked_resize(view.inode_id);
   RETURN_IF_ERROR(follow_resize(fill, view.inode_id, resize));
+  if (kernel_.is_own_thread(resize.thread_id) && has_refresh_truncated(view.inode_id)) {
+    return {};
+  }
   // The call may have returned, and the next holder of the inode's lock may sleep on this fill.
   if (resize.thread_id != 0 && !kernel_.is_own_thread(resize.thread_id)) {
     ASSIGN_OR_RETURN(const SystemCall call, inspect_thread(fill, resize.thread_id));

@@ -215,7 +215,8 @@ Result<void> Coherence::prepare_cached_write(Request& request, client::Operation
   RETURN_IF_ERROR(reserve_pages(operation, inode_id, {}));
   // The refresh sleeps on the last page, and would remove the data of this write and later stores.
   if (request.blocks_resize && refresh_resizes_.contains(inode_id) &&
-      request.range.end > refresh_resizes_.at(inode_id).size_bytes) {
+      request.range.end > refresh_resizes_.at(inode_id).size_bytes &&
+      !has_refresh_truncated(inode_id)) {
     PROBE("fuse.write_blocks_refresh");
     return make_error(std::errc::io_error, "the kernel is truncating the pages of inode_id={}",
                       inode_id);

@@ -93,7 +93,9 @@ void apply_attributes(Inode& inode, const fuse_entry_param& reply, uint64_t requ
     PROBE("kernel.refresh_stalled");
     scheduler.sleep_for(std::chrono::milliseconds(2));
   }
+  scheduler.get_current_thread().is_invalidating_pages = scheduler.get_current_thread().is_daemon;
   invalidate_pages(inode, kAllPageIndexes);
+  scheduler.get_current_thread().is_invalidating_pages = false;
 }
 
 void advance_version(Inode& inode) { inode.attribute_version = ++inode.machine.attribute_version; }

@@ -32,6 +32,9 @@ std::optional<std::string> make_thread_file(const Thread& thread, std::string_vi
     return thread.is_runnable ? "running" : thread.system_call;
   }
   if (name == "stack" && thread.has_visible_stack) {
+    if (thread.is_invalidating_pages) {
+      return "invalidate_inode_pages2_range\nfuse_do_getattr\ndo_statx";
+    }
     return thread.is_in_path_walk ? "fuse_permission\nlink_path_walk" : "fuse_simple_request";
   }
   if (name == "wchan" && !thread.is_runnable && thread.wait_reason == "semaphore") {
