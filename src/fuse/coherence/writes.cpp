@@ -417,6 +417,7 @@ Result<void> Coherence::write_back_pages(Request& request, client::Operation& op
   }
   if (result) {
     ++inodes_.find_inode(inode_id)->change_count;
+    record_implicit_change(request, inode_id);
     return {};
   }
   if (result.error().code != client::kWouldBlock) {
@@ -444,6 +445,7 @@ Result<void> Coherence::store_data(Request& request, client::Operation& operatio
       operation.write_data(inode_id, request.range.begin, data, {.is_write_back = true}));
   if (inode != nullptr) {
     ++inode->change_count;
+    invalidate_attributes(inode_id);
   }
   return {};
 }
