@@ -18,6 +18,9 @@ constexpr Duration kStallTimeout = std::chrono::milliseconds(2);
 constexpr Duration kRefreshTimeout = std::chrono::milliseconds(100);
 // At this interval, a drain checks whether the call for which it waits is stalled.
 constexpr Duration kProbeInterval = std::chrono::seconds(1);
+// Without a held request, those checks start after this long. The call can then only be waiting for
+// its buffer, whose page fault on another mount may need the recalled lease.
+constexpr Duration kForeignWaitTimeout = std::chrono::seconds(2);
 constexpr uint32_t kMaxDrainRestartCount = 4;
 // After a fill has missed this many leases, the next recall waits for its read. It does so for at
 // most kStarvedReadTimeout, and until the file has had no fill for kReadIdleTimeout.
@@ -71,7 +74,8 @@ void Coherence::review_drains() {
 // the lease use it once, so that two clients cannot take it from each other for ever.
 bool Coherence::advance_drain(Drain& drain) {
   const TimePoint time = runtime_.get_time();
-  drain.is_probe_due = held_request_count_ != 0 && time >= drain.probe_time;
+  drain.is_probe_due = time >= drain.probe_time &&
+                       (held_request_count_ != 0 || time >= drain.start_time + kForeignWaitTimeout);
   if (drain.is_probe_due) {
     drain.probe_time = time + kProbeInterval;
   }
