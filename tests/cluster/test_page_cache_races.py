@@ -185,6 +185,20 @@ def test_offset_after_an_append_is_the_end_of_its_record(directories, append_cou
     run_at_outdated_size(*directories, append_records, os.O_WRONLY | os.O_APPEND)
 
 
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR])
+def test_write_at_the_wrong_offset_of_an_append_is_refused(directories, flags):
+    def append_and_write(file):
+        os.pwritev(file.fileno(), [b"A"], -1, os.RWF_APPEND)
+        for _ in range(2):
+            with expect_errno(errno.ESTALE):
+                file.write(b"B")
+            os.pwrite(file.fileno(), b"+", 3)
+        file.seek(0, os.SEEK_END)
+        file.write(b"B")
+
+    assert run_at_outdated_size(*directories, append_and_write, flags) == b"..-+AB"
+
+
 def append_after_fcntl(file):
     fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
     assert LIBC.write(file.fileno(), b"A", 1) == 1  # Python would repeat it after EINTR.

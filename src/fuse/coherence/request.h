@@ -125,6 +125,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   bool is_plain_read = false;
   bool is_pending = false;  // This WRITE is applied, and waits for its commit.
   bool is_written = false;
+  bool is_relocated = false;  // This WRITE was appended at another offset than its own.
   std::optional<bool> is_last_page_refilled;  // See drop_refilled_pages.
   bool is_unreserved = false;                 // Its pages are not reserved.
   bool excludes_fills = false;     // No page of `file_id` is filled until it is answered.

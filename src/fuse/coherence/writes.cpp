@@ -52,6 +52,7 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   }
   ASSIGN_OR_RETURN(const uint64_t offset, std::move(result));
   request.is_written = true;
+  request.is_relocated = offset != range.begin;
   const bool may_continue = request.kind == RequestKind::kCachedWrite
                                 ? range.end % options_.page_bytes == 0
                                 : data.size() > options_.page_bytes;

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/probe.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/process/call_registers.h"
 #include "fuse/process/write_calls.h"
@@ -64,6 +65,26 @@ Result<bool> AppendDetector::detect_asynchronous_append(FuseRequest& request,
                 offset = request.range.begin, data = std::string(request.data)] {
         *result = is_submitted_append(thread_id, offset, data);
       });
+}
+
+Result<void> refuse_wrong_offset(FuseRequest& request, uint64_t file_handle) {
+  FuseAdapter& adapter = get_adapter(request.handle);
+  ASSIGN_OR_RETURN(OpenFile* const file, adapter.find_open_file(file_handle));
+  if (!file->wrong_offset) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const SystemCall call, adapter.get_coherence().read_system_call(request));
+  if (has_offset_argument(call.registers)) {
+    return {};
+  }
+  if (file->wrong_offset != request.range.begin) {  // The program has set another offset.
+    file->wrong_offset.reset();
+    return {};
+  }
+  PROBE("fuse.wrong_offset_refused");
+  return make_error(std::errc{ESTALE},
+                    "offset={} of file_handle={} is not the end of its last append",
+                    request.range.begin, file_handle);
 }
 
 }  // namespace epochfs::fuse

@@ -24,4 +24,8 @@ class AppendDetector {
   std::shared_ptr<std::optional<bool>> is_submitted_append_;  // Null until it is requested.
 };
 
+// Fails a WRITE that does not append if it continues at OpenFile::wrong_offset. It would overwrite
+// the record of another client.
+Result<void> refuse_wrong_offset(FuseRequest& request, uint64_t file_handle);
+
 }  // namespace epochfs::fuse

@@ -92,6 +92,9 @@ struct DataWriter {
     }
     if (request.kind != RequestKind::kWriteBack && !request.is_replayed) {
       ASSIGN_OR_RETURN(is_append, append_detector.detect_append(request, operation));
+      if (!is_append) {
+        RETURN_IF_ERROR(refuse_wrong_offset(request, file_handle));
+      }
     }
     client::WriteOptions options{.is_append = is_append};
     // The kernel sets its flag only for a direct write. It precedes a cached one with a SETATTR.
@@ -102,7 +105,12 @@ struct DataWriter {
         options.mode_bits_to_clear = bits;
       }
     }
-    return adapter.get_coherence().write_data(request, operation, request.data, options);
+    RETURN_IF_ERROR(adapter.get_coherence().write_data(request, operation, request.data, options));
+    if (const Result<OpenFile*> file = adapter.find_open_file(file_handle); file && is_append) {
+      (*file)->wrong_offset =
+          request.is_relocated ? std::optional(request.range.end) : std::nullopt;
+    }
+    return {};
   }
 
   uint64_t file_handle = 0;

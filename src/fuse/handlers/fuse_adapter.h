@@ -37,6 +37,8 @@ struct OpenFile {
   uint64_t node_id = 0;
   pid_t opener_thread_id = 0;
   bool may_change_file = false;  // Otherwise its close saves nothing.
+  // The offset of its descriptor after its last append, if that had an outdated size.
+  std::optional<uint64_t> wrong_offset;
 };
 
 // The state that the request handlers share, and the steps that they have in common. Follows the

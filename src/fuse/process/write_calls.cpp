@@ -44,6 +44,13 @@ WritePosition parse_write_position(std::string_view text, bool has_append_flag) 
              : WritePosition::kOffset;
 }
 
+bool has_offset_argument(std::string_view text) {
+  const std::optional<CallRegisters> call = parse_call_registers(text);
+  return call && (call->number == SYS_pwrite64 || call->number == SYS_pwritev ||
+                  call->number == SYS_io_submit ||
+                  (call->number == SYS_pwritev2 && call->arguments[3] != UINT64_MAX));
+}
+
 std::optional<bool> is_submitted_append(pid_t thread_id, uint64_t offset, std::string_view data) {
   std::optional<bool> is_append;
   uint64_t compared_bytes = 0;

@@ -20,6 +20,9 @@ enum class WritePosition : uint8_t {
 // `has_append_flag`, which the flags of the call can override.
 [[nodiscard]] WritePosition parse_write_position(std::string_view text, bool has_append_flag);
 
+// Whether that text shows a write that ignores the offset of its descriptor.
+[[nodiscard]] bool has_offset_argument(std::string_view text);
+
 // Returns whether the asynchronous write of `data` at `offset` has RWF_APPEND. Returns nothing
 // unless the caller's memory has a submission with that data, and all such submissions agree. Must
 // not run under the lock of the handlers.
