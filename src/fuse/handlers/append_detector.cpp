@@ -67,17 +67,19 @@ Result<bool> AppendDetector::detect_asynchronous_append(FuseRequest& request,
       });
 }
 
-Result<void> refuse_wrong_offset(FuseRequest& request, uint64_t file_handle) {
+Result<void> refuse_wrong_offset(FuseRequest& request, client::Operation& operation,
+                                 uint64_t file_handle) {
   FuseAdapter& adapter = get_adapter(request.handle);
   ASSIGN_OR_RETURN(OpenFile* const file, adapter.find_open_file(file_handle));
-  if (!file->wrong_offset) {
+  const auto view = file->wrong_offset ? operation.peek_attributes(request.file_id) : std::nullopt;
+  if (!view) {
     return {};
   }
   ASSIGN_OR_RETURN(const SystemCall call, adapter.get_coherence().read_system_call(request));
   if (has_offset_argument(call.registers)) {
     return {};
   }
-  if (file->wrong_offset != request.range.begin) {  // The program has set another offset.
+  if (file->wrong_offset != request.range.begin || view->get_size_bytes() == request.range.begin) {
     file->wrong_offset.reset();
     return {};
   }

@@ -26,6 +26,7 @@ class AppendDetector {
 
 // Fails a WRITE that does not append if it continues at OpenFile::wrong_offset. It would overwrite
 // the record of another client.
-Result<void> refuse_wrong_offset(FuseRequest& request, uint64_t file_handle);
+Result<void> refuse_wrong_offset(FuseRequest& request, client::Operation& operation,
+                                 uint64_t file_handle);
 
 }  // namespace epochfs::fuse

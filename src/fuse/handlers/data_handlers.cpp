@@ -93,7 +93,7 @@ struct DataWriter {
     if (request.kind != RequestKind::kWriteBack && !request.is_replayed) {
       ASSIGN_OR_RETURN(is_append, append_detector.detect_append(request, operation));
       if (!is_append) {
-        RETURN_IF_ERROR(refuse_wrong_offset(request, file_handle));
+        RETURN_IF_ERROR(refuse_wrong_offset(request, operation, file_handle));
       }
     }
     client::WriteOptions options{.is_append = is_append};
