@@ -18,15 +18,25 @@ With `FUSE_HANDLE_KILLPRIV` instead of its second version, a GETXATTR precedes e
 `fallocate`. It waits for the lease and the current size, and a recall then waits for the call. The
 daemon checks `CAP_FSETID` itself.
 
+A fatal signal withdraws an unread GETXATTR, and the dying call still zeroes the gap. So if the inode has
+stayed locked since its size was raised, and no request names the holder, a fill searches `/proc` for a killed
+writer and waits for it. If that writer sleeps on the fill, the fill fails. The kernel repeats a failed
+read-ahead.
+
 ## Tests
 
 `tests/reproducers/programs/store_after_read_ahead_zeroes_saved_record.py` loses 0 of 10 records. The
 kernel model sends the GETXATTR, and no longer excuses the gap of an announced write.
 
+`AKilledWriteBeyondAnOutdatedSizeZeroesNoData` covers the killed write, by the source of Linux 6.12. On Linux
+7.3 that write did not sleep on the fill, so no cluster test shows it.
+
 ## Cost
 
 One more request per write through `O_RDWR`, per truncation and per `fallocate`, and one read of `/proc`
 for the first such write to a file. This is on a build's path.
+
+A read beside such a killed writer can get `EIO` or `SIGBUS`.
 
 ## Failed attempts
 
@@ -35,6 +45,5 @@ that error. The reply now claims that the attribute exists, so that a later requ
 
 ## What remains
 
-A fatal signal that arrives before the daemon has read the GETXATTR withdraws it, and the dying call still
-zeroes the gap; see [bug 25](bug-025-store-beside-write.md). The other mount's extension must now be
-concurrent with that call. Only the kernel model has shown this.
+A killed writer outside the daemon's PID namespace, while another mount extends the file. It sends no request,
+and `/proc` hides it. `AKilledWriteFromAnotherPidNamespaceZeroesNoData` is the expected failure.

@@ -22,15 +22,21 @@ write-back of that page gets the effect of the punch.
 Without root, the system call and the wait channel of the thread replace its stack. The previous content
 is kept for the first 1 MiB and for the blocks that were filled last, up to 4 MiB.
 
+For an untraceable thread, its state replaces both. The fill of a page with unknown previous content fails if
+its caller, or a process that has opened the file with `O_RDWR`, maps that page for writing.
+
 ## Tests
 
 `tests/reproducers/history/store_after_hole_punch_lost.py` passes, also with `--partial-page`,
-`--unprivileged` and `--large-hole`.
+`--unprivileged`, `--large-hole` and `--untraceable`.
+`test_store_to_an_unread_page_during_its_zeroing_is_kept_or_refused` covers the refusal.
 
 ## Cost
 
 A punch of a file that has had pages while open with `O_RDWR` first reads up to 4 MiB of its range. Beside
 a fault in a partial page, or without root, it takes over 100 ms.
+
+That refusal is `SIGBUS` or `EIO`, even for a mere load. Keeping all content would download the whole range.
 
 ## Failed attempts
 
@@ -40,6 +46,7 @@ raises `SIGBUS`.
 
 ## What remains
 
-The store can be lost in any other block, or if the punching thread is untraceable. Keeping all content
-would download the whole range, and failing the fill would raise `SIGBUS` for a mere load. With
-`--untraceable` the script is an expected failure.
+The store is lost if the punching thread is outside the daemon's PID namespace. Only the inode's lock shows
+that call, and a later direct write holds it without a request, so the previous content could follow a
+returned punch. It is also lost in a page with unknown content if the daemon cannot see the mapping. The
+hidden case of that pytest is an expected failure.

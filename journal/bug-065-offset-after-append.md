@@ -19,15 +19,22 @@ A lock on a writable descriptor returns once the kernel's size is current.
 A returned append of another mount has updated the kernel's size. An append at an outdated offset raises
 that size to its real end, so the next one is right.
 
+A later write at the wrong offset of that descriptor fails with `ESTALE`, unless it appends or has its own
+offset. It had overwritten the other mount's record.
+
 ## Tests
 
 `tests/reproducers/programs/known_offset_wrong_after_append.py` passed in 2 of 2 runs.
 
 `test_offset_after_an_append_is_the_end_of_its_record` covers the next append.
 
+`test_write_at_the_wrong_offset_of_an_append_is_refused` covers that error.
+
 ## Cost
 
 Such a lock call takes the file's lease, and so waits for an unreachable writer; see bug 305.
+
+A deliberate write at exactly that offset also fails if it follows `lseek`, uses io_uring or is untraceable.
 
 ## What remains
 

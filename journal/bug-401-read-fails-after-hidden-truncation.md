@@ -18,11 +18,17 @@ lock again and waits for a page. The truncation then looks stalled, so the fills
 The same happened to visible threads. Their state and system call now show that the call has returned.
 Without a read-write descriptor, a fill of whole pages beyond the size succeeds too.
 
+Seed 6007102957 showed the same error beside a stalled refresh that had already truncated the pages, and seed
+1574 showed it for a write. With root, the stack of the refresh now shows that only its harmless invalidation
+is left.
+
 ## Tests
 
 `AFaultSucceedsAfterATruncationWhoseReturnWasNotObserved`.
 `AFaultSucceedsAfterSuchATruncationFromAnotherPidNamespace` is the expected failure, and the random seeds
 excuse exactly that refusal.
+
+`AFaultSucceedsBesideARefreshThatStallsAfterItsTruncation` covers the refresh.
 
 ## Cost
 
@@ -33,3 +39,5 @@ None.
 Threads outside the daemon's PID namespace. `fuse_do_setattr` sends nothing after it has truncated the
 pages, and `fuse_get_req` gives all such threads the id 0, so no later request proves that this one has
 returned. A wrong guess would leave zeroed pages in the cache, so the error stays.
+
+Without root, the error beside a stalled refresh stays too.

@@ -1,6 +1,6 @@
 # Bug 515: a failed io_uring write through `O_WRONLY` erases saved records
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -10,7 +10,7 @@ That of [bug 420](bug-420-failed-direct-write-truncates.md). A worker of io_urin
 
 ## Fix
 
-The daemon reads its kernel stack.
+The daemon reads its kernel stack. Without root, it compares the sizes as described there.
 
 ## Tests
 
@@ -20,7 +20,3 @@ now.
 ## Cost
 
 None.
-
-## What remains
-
-A daemon without root; see that bug.

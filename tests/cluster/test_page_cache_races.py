@@ -9,19 +9,22 @@ import signal
 import struct
 import subprocess
 import sys
+import termios
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
 from harness import TIMEOUT_SECONDS, is_daemon_stopped, wait_until
 from posix_support import add_mount, expect_errno, get_mount_status, needs_root
+from test_callers import mount_in_pid_namespace
 
 PAGE_BYTES = mmap.PAGESIZE
 LIBC = ctypes.CDLL(None, use_errno=True)
 SYS_IO_SETUP, SYS_IO_DESTROY, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 207, 208, 209
 IOCB_CMD_PREAD, IOCB_CMD_PWRITE = 0, 1
+FALLOC_FL_ZERO_RANGE = 16
 
 needs_x86_64 = pytest.mark.skipif(os.uname().machine != "x86_64", reason="uses call numbers")
 
@@ -74,6 +77,13 @@ def untracing_directory(shared_cluster, directories, tmp_path):
     prefix = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"]
     with add_mount(shared_cluster, tmp_path, f"subdir={directories[0].name}", prefix) as mount:
         yield mount
+
+
+@pytest.fixture
+def namespaced_directory(shared_cluster, directories, tmp_path):
+    """The same directory on a mount whose daemon has its own PID namespace."""
+    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount") as mount:
+        yield mount / directories[0].name
 
 
 def run_at_outdated_size(directory, remote_directory, function, flags=os.O_WRONLY):
@@ -282,11 +292,15 @@ def check_read_into_dropped_pages(cluster, source_directory, directories, read_d
 @needs_x86_64
 def test_asynchronous_read_into_dropped_pages_fails_once(shared_cluster, directories):
     def read_twice(descriptor, buffer):
-        with expect_errno(errno.EIO):
+        try:
             read_by_submission(descriptor, buffer)
-        read_by_submission(descriptor, buffer)
+        except OSError as error:  # A kept traceback would keep the mapping exported.
+            error_numbers.append(error.errno)
+            read_by_submission(descriptor, buffer)
 
+    error_numbers = []
     check_read_into_dropped_pages(shared_cluster, directories[0], directories, read_twice)
+    assert error_numbers == [errno.EIO]
 
 
 @pytest.mark.parametrize("has_other_mount", [False, True])
@@ -374,53 +388,87 @@ def test_mapping_matches_the_file_after_a_write_was_killed_without_a_request(
     assert (directories[1] / "file").read_bytes()[1:2] == b"s"
 
 
-WRITE_AFTER_INPUT = """
-import os
+STORE_AFTER_LOAD_OF_ZERO = """
+import mmap, os, resource
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+mapping = mmap.mmap(1, 0)
 os.write(2, b"r")
 os.read(0, 1)
-os.pwrite(1, b"w", 1 << 20)
+mapping[-1] = mapping[-1] + 1
+mapping.flush()
 """
 
 
-def test_killed_write_beyond_an_outdated_size_zeroes_no_appended_data(shared_cluster, directories):
-    def send_first_page():
-        try:
-            os.sendfile(target, file.fileno(), 0, 2)
-        except OSError as error:
-            assert error.errno == errno.EIO
+fails_with_a_hidden_punch = pytest.mark.xfail(
+    raises=AssertionError, reason="bug 9: the punch is in another PID namespace"
+)
 
-    (directories[0] / "file").write_bytes(b"..")
+
+@needs_root
+@pytest.mark.parametrize("is_hidden", [False, pytest.param(True, marks=fails_with_a_hidden_punch)])
+def test_store_to_an_unread_page_during_its_zeroing_is_kept_or_refused(
+    request, shared_cluster, directories, is_hidden
+):
+    if is_hidden:
+        directories = request.getfixturevalue("namespaced_directory"), directories[1]
+    size_bytes = 2 << 20
+    (directories[0] / "file").write_bytes(b"." * size_bytes)
+    command = [sys.executable, "-Ic", STORE_AFTER_LOAD_OF_ZERO]
     with (
+        open(directories[1] / "file", "rb") as watcher,
         open(directories[0] / "file", "r+b", buffering=0) as file,
-        open(directories[1] / "file", "r+b", buffering=0) as remote_file,
-        open(os.devnull, "wb") as null_file,
         subprocess.Popen(
-            [sys.executable, "-Ic", WRITE_AFTER_INPUT],
-            stdin=subprocess.PIPE,
-            stdout=file,
-            stderr=subprocess.PIPE,
-        ) as writer,
+            command, stdin=subprocess.PIPE, stdout=file, stderr=subprocess.PIPE
+        ) as storer,
         ThreadPoolExecutor(1) as executor,
-        ThreadPoolExecutor(1) as remote_executor,
     ):
-        target = null_file.fileno()
-        reader_state = Path(f"/proc/{executor.submit(threading.get_native_id).result()}/wchan")
-        remote_thread_id = remote_executor.submit(threading.get_native_id).result()
-        writer.stderr.read(1)
-        remote_file.write(b"..")
-        with pause_node(shared_cluster, "mount-0"):
-            read = executor.submit(send_first_page)
-            wait_until(lambda: "folio" in reader_state.read_text())
-            writer.stdin.close()
-            wait_for_request(writer.pid)
-            writer.kill()
+        storer.stderr.read(1)
+        file.write(b".")
+        thread_id = executor.submit(threading.get_native_id).result()
+        # The woken punch then runs only after the store.
+        os.sched_setscheduler(thread_id, os.SCHED_BATCH, os.sched_param(0))
+        for pid in (thread_id, storer.pid):
+            os.sched_setaffinity(pid, {min(os.sched_getaffinity(0))})
+        with pause_node(shared_cluster, "mount-1"):  # The extension waits for this watcher.
+            arguments = (FALLOC_FL_ZERO_RANGE, ctypes.c_long(0), ctypes.c_long(size_bytes + 1))
+            zeroing = executor.submit(LIBC.fallocate, file.fileno(), *arguments)
             wait_until(
-                lambda: not is_waiting_for_request(writer.pid)
-                or "VmSize" not in Path(f"/proc/{writer.pid}/status").read_text()
+                lambda: "fuse_getxattr"
+                not in (stack := Path(f"/proc/{thread_id}/stack").read_text())
+                and "request_wait_answer" in stack
             )
-            append = remote_executor.submit(remote_file.write, b"--")
-            wait_until(lambda: append.done() or is_waiting_for_request(remote_thread_id))
-            os.statvfs(directories[1])  # This request follows the WRITE.
-        append.result()
-        read.result()
-        assert os.pread(file.fileno(), 4, 0) == b"..--"
+            os.statvfs(directories[0])  # This request follows the FALLOCATE.
+            storer.stdin.close()
+            wait_until(lambda: "folio" in Path(f"/proc/{storer.pid}/wchan").read_text())
+        assert zeroing.result() == 0
+        exit_code = storer.wait(TIMEOUT_SECONDS)
+        last_byte = os.pread(watcher.fileno(), 1, size_bytes - 1)
+        assert (exit_code, last_byte) in [(0, b"\1"), (-signal.SIGBUS, b"\0")]
+
+
+fails_with_a_hidden_buffer = pytest.mark.xfail(
+    raises=AssertionError, reason="bug 600: the buffer is hidden"
+)  # Older kernels fault it in.
+
+
+@pytest.mark.parametrize(
+    "is_hidden", [False, pytest.param(True, marks=[needs_root, fails_with_a_hidden_buffer])]
+)
+def test_write_from_absent_pages_waits_for_watchers_a_few_times(request, directories, is_hidden):
+    def get_wait_count():
+        return get_mount_status(directory)["probes"].get("client.resize_waits_for_watchers", 0)
+
+    directory = request.getfixturevalue("untracing_directory") if is_hidden else directories[0]
+    page_count = 48 if is_hidden else 512
+    (directory / "file").touch()
+    with (
+        open(directories[1] / "file", "rb") as watcher,
+        open(directory / "file", "r+b", buffering=0) as writer,
+        mmap.mmap(-1, page_count * mmap.PAGESIZE, flags=mmap.MAP_PRIVATE) as buffer,
+    ):
+        with suppress(OSError):  # The kernel may lack huge pages.
+            buffer.madvise(mmap.MADV_NOHUGEPAGE)
+        start_count = get_wait_count()
+        writer.write(memoryview(buffer)[1:])
+        assert fcntl.ioctl(watcher, termios.FIONREAD, bytes(4)) == struct.pack("i", len(buffer) - 1)
+        assert 0 < get_wait_count() - start_count < page_count // 2

@@ -158,6 +158,25 @@ class PageCacheRace : public testing::TestWithParam<int> {
     mount_.set_paused(false);
   }
 
+  // Returns the start of a page on whose fill a killed write has slept.
+  std::string load_beside_killed_write(bool is_hidden) {
+    extend_on_other_mount();
+    mount_.set_paused(true);
+    start_thread(0ms, [&](Thread&) { std::ignore = access_mapping(file_, 0, /*is_store=*/false); });
+    start_thread(1ms, [&](Thread& thread) {
+      thread.is_hidden = is_hidden;
+      thread.signal = Signal::kFatal;
+      EXPECT_FALSE(write_file(file_, kPageBytes, "d"));
+    });
+    cluster_.run_for(5ms);
+    mount_.set_paused(false);
+    join_threads();
+    std::string data;
+    start_thread(0ms, [&](Thread&) { data = {load_byte(0), load_byte(1), load_byte(2)}; });
+    join_threads();
+    return data;
+  }
+
   void pause_before_setattr() {
     ASSERT_TRUE(cluster_.get_world().run_until(
         [&] { return file_.get_inode().is_write_back_blocked; }, 5s));
@@ -992,6 +1011,19 @@ TEST_P(PageCacheRace, AWriteBeyondAnOutdatedSizeZeroesNoDataOfAHeldFill) {
   mount_.set_paused(false);
   join_threads();
   EXPECT_EQ(remote_.read_file("/d/file").value().substr(0, 3), "cbb");
+}
+
+TEST_P(PageCacheRace, AKilledWriteBeyondAnOutdatedSizeZeroesNoData) {
+  EXPECT_EQ(load_beside_killed_write(/*is_hidden=*/false), "abb");
+}
+
+TEST_P(PageCacheRace, AKilledWriteFromAnotherPidNamespaceZeroesNoData) {
+  const std::string data = load_beside_killed_write(/*is_hidden=*/true);
+  if (GetParam() < kStableFixesVersion) {  // It clears no gap.
+    EXPECT_EQ(data, "abb");
+  } else {
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(data, "abb") << "bug 7", R"(a\0\0)");
+  }
 }
 
 TEST_P(PageCacheRace, AStoreDoesNotUndoAWriteThatRefilledItsOwnPage) {

@@ -31,7 +31,7 @@ enum class WritePosition : uint8_t {
 // Whether any write that the caller has submitted has RWF_APPEND. The same restriction applies.
 [[nodiscard]] bool has_submitted_append(pid_t thread_id);
 
-// Faults in the buffer of the thread's synchronous write. From Linux 6.15 on, the kernel otherwise
+// Faults in the buffer of the thread's synchronous write. A recent kernel otherwise
 // sends a WRITE for each absent page of an unaligned buffer. The same restriction applies.
 void load_write_buffer(pid_t thread_id, std::string_view registers);
 
