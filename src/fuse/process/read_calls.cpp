@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <string>
 #include <utility>
@@ -22,6 +23,50 @@ namespace epochfs::fuse {
 namespace {
 
 constexpr int kMaxCopyCount = 100;
+#ifdef __x86_64__
+constexpr bool kIsX86 = true;
+#else
+constexpr bool kIsX86 = false;
+#endif
+
+struct ReadCall {
+  uint64_t descriptor = 0;
+  std::vector<ByteRange> buffers;
+  uint64_t offset = 0;  // UINT64_MAX for that of the descriptor.
+};
+
+// The numbers are those of i386. No 64-bit call with one of them sends a READ.
+std::optional<ReadCall> parse_32_bit_read(pid_t thread_id, const CallRegisters& call) {
+  constexpr int64_t kRead = 3;
+  constexpr int64_t kReadv = 145;
+  constexpr int64_t kPread = 180;
+  constexpr std::array<int64_t, 3> kVectoredNumbers{kReadv, 333, 378};
+  const auto& [number, arguments, is_worker] = call;
+  ReadCall read{.descriptor = arguments[0],
+                .offset = number == kRead || number == kReadv ? UINT64_MAX
+                                                              : arguments[3] | arguments[4] << 32U};
+  if (number == kRead || number == kPread) {
+    read.buffers = list_buffers(thread_id, arguments[1], arguments[2], /*is_vectored=*/false);
+  } else if (std::ranges::count(kVectoredNumbers, number) != 0) {
+    for (const auto& [address, size_bytes] : read_array<std::array<uint32_t, 2>>(
+             thread_id, arguments[1], std::min<uint64_t>(arguments[2], UIO_MAXIOV))) {
+      read.buffers.push_back({address, uint64_t{address} + size_bytes});
+    }
+  } else {
+    return std::nullopt;
+  }
+  return read;
+}
+
+std::optional<ReadCall> parse_read(pid_t thread_id, const CallRegisters& call) {
+  const auto& [number, arguments, is_worker] = call;
+  const bool is_vectored = number == SYS_readv || number == SYS_preadv || number == SYS_preadv2;
+  if (!is_vectored && number != SYS_read && number != SYS_pread64) {
+    return kIsX86 ? parse_32_bit_read(thread_id, call) : std::nullopt;
+  }
+  return ReadCall{arguments[0], list_buffers(thread_id, arguments[1], arguments[2], is_vectored),
+                  number == SYS_read || number == SYS_readv ? UINT64_MAX : arguments[3]};
+}
 
 bool is_in_mount_table(pid_t thread_id, dev_t device_number) {
   const std::string device_text = fmt::format("{}:{}", major(device_number), minor(device_number));
@@ -42,22 +87,20 @@ std::optional<std::vector<MappedBuffer>> find_mapped_buffers(pid_t thread_id, de
     return std::nullopt;
   }
   std::vector<MappedBuffer> parts;
-  const auto [number, arguments, is_worker] =
-      parse_call_registers(text).value_or(CallRegisters{.number = -1});
-  const bool is_vectored = number == SYS_readv || number == SYS_preadv || number == SYS_preadv2;
-  if ((!is_vectored && number != SYS_read && number != SYS_pread64) ||
-      read_descriptor_field(thread_id, arguments[0], "ino:") != source_id) {
+  const std::optional<ReadCall> read =
+      parse_read(thread_id, parse_call_registers(text).value_or(CallRegisters{.number = -1}));
+  if (!read || read_descriptor_field(thread_id, read->descriptor, "ino:") != source_id) {
     return parts;
   }
   // The offset of the descriptor advances only at the end of the call.
-  const bool has_offset = number != SYS_read && number != SYS_readv && arguments[3] != UINT64_MAX;
   const std::optional<uint64_t> call_offset =
-      has_offset ? arguments[3] : read_descriptor_field(thread_id, arguments[0], "pos:");
+      read->offset != UINT64_MAX ? read->offset
+                                 : read_descriptor_field(thread_id, read->descriptor, "pos:");
   if (!call_offset) {
     return parts;
   }
   uint64_t offset = *call_offset;
-  for (const ByteRange& buffer : list_buffers(thread_id, arguments[1], arguments[2], is_vectored)) {
+  for (const ByteRange& buffer : read->buffers) {
     const auto get_source_offset = [&](uint64_t address) {
       return offset + (std::clamp(address, buffer.begin, buffer.end) - buffer.begin);
     };
