@@ -24,8 +24,8 @@ delay that recall, because it has changed only the file.
 ## What remains
 
 The servers must send no size while an ancestor is closed, and the `chmod` that opens it waits for no watcher. The mount
-asks again each second. An append within that second has the old offset, as in bug 65.
-`test_append_follows_a_remote_append_below_a_reopened_ancestor` is an expected failure.
+asks again each second. An append within that second has the old offset, as in bug 65, so the next `write` fails
+with `ESTALE`. `test_append_follows_a_remote_append_below_a_reopened_ancestor` is an expected failure.
 
 ## Tests
 

@@ -124,18 +124,17 @@ def test_size_reaches_the_kernel_once_an_ancestor_is_reopened(workstation):
         wait_until(lambda: get_kernel_size(descriptor) == 6, timeout_seconds=30)
 
 
-class RecordOverwritten(AssertionError):
-    pass
-
-
 @needs_root
-@pytest.mark.xfail(raises=RecordOverwritten, strict=True, reason="bug 521: the size was withheld")
 def test_append_follows_a_remote_append_below_a_reopened_ancestor(workstation):
-    content = append_after_remote_append(
-        workstation[0], lambda path: path.chmod(0o700), lambda path: path.chmod(0o755)
-    )
-    if not content.startswith(b"[a saved record]"):
-        raise RecordOverwritten(content)
+    try:
+        content = append_after_remote_append(
+            workstation[0], lambda path: path.chmod(0o700), lambda path: path.chmod(0o755)
+        )
+    except OSError as error:
+        content = (workstation[0].mounts[0] / "directory/log").read_bytes()
+        assert (error.errno, content) == (errno.ESTALE, b"[a saved record]header:")
+        pytest.xfail("bug 521: the size was withheld")
+    assert content == b"[a saved record]header:body"
 
 
 def test_issued_credentials_are_private_and_listed(tmp_path):
