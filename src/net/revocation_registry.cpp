@@ -13,16 +13,20 @@ namespace {
 
 constexpr std::string_view kFormatLine = "epochfs revocations version 1\n";
 
-std::string encode_revocations(const proto::CredentialRevocations& revocations) {
-  const std::string body =
-      fmt::format("{}{}\n", kFormatLine, fmt::join(revocations.credential_ids(), "\n"));
+std::string append_checksum(std::string_view body) {
   return fmt::format("{}checksum {:016x}\n", body, XXH3_64bits(body.data(), body.size()));
+}
+
+std::string encode_revocations(const proto::CredentialRevocations& revocations) {
+  return append_checksum(
+      fmt::format("{}{}\n", kFormatLine, fmt::join(revocations.credential_ids(), "\n")));
 }
 
 }  // namespace
 
 Result<void> RevocationRegistry::use_file(const std::filesystem::path& path) {
   proto::CredentialRevocations revocations;
+  bool is_damaged = false;
   if (std::error_code error; std::filesystem::exists(path, error)) {
     ASSIGN_OR_RETURN(const std::string text, read_whole_file(path));
     std::istringstream stream(text);
@@ -30,17 +34,21 @@ Result<void> RevocationRegistry::use_file(const std::filesystem::path& path) {
     for (uint64_t credential_id = 0; stream >> credential_id;) {
       revocations.add_credential_ids(credential_id);
     }
-    if (text != encode_revocations(revocations)) {
-      return make_error(std::errc::bad_message,
-                        "{:?} is damaged or has another format than {:?}; replace it with the "
-                        "--revocation-file of a server",
+    is_damaged = text != append_checksum(text.substr(0, text.rfind("checksum ")));
+    if (is_damaged) {
+      spdlog::error(
+          "path={:?} fails its checksum and is ignored; the shards supply their revocations again",
+          path.string());
+      revocations.Clear();
+    } else if (text != encode_revocations(revocations)) {
+      return make_error(std::errc::not_supported, "path={:?} has another format than {:?}",
                         path.string(), kFormatLine);
     }
   }
   add_revocations(revocations);
   const std::scoped_lock lock(file_mutex_);
   path_ = path;
-  stored_count_ = revocations.credential_ids_size();
+  stored_count_ = is_damaged ? -1 : revocations.credential_ids_size();
   return {};
 }
 
