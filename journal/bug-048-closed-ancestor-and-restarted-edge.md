@@ -29,7 +29,8 @@ The servers do not check ancestors in a replay. A modified client can therefore 
 lease is recalled, as an open descriptor can on ext4. A check in the replay was not built, because it would
 reject saved epochs of unmodified mounts: a write through a second link and a write-back hold no pin, so they can
 arrive after a `chmod` that they preceded. The `chmod` would have to recall every restricted session's exclusive
-leases beneath it, on all shards, and wait for cut offices that hold any.
+leases beneath it, on all shards, and wait for cut offices that hold any. Unmodified mounts before 0.3.0 also write beneath a
+closed ancestor, and their epochs must not be rejected, so a modified client could evade any check by posing as one.
 
 ## Tests
 

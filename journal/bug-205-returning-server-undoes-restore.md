@@ -44,4 +44,5 @@ Each election of shard 0 creates a map version, and a file write for each replic
 ## What remains
 
 A history that only releases before 0.3.0 have continued since the backup has no id, so it cannot be told from an old
-disk.
+disk unless its map version reaches that of the first id. `MapHistory.OfAnOlderReleaseDivergesFromARestoredOne` has that
+case as an expected failure.

@@ -45,8 +45,8 @@ bool may_follow_from(const proto::ClusterMap& map, uint64_t version, uint64_t or
 bool have_diverged(const proto::ClusterMap& map, const proto::ClusterMap& other) {
   const proto::ClusterMap& older = map.version() < other.version() ? map : other;
   const proto::ClusterMap& newer = map.version() < other.version() ? other : map;
-  return !older.origins().empty() &&
-         (find_origin_id(newer, older.version()) != get_origin_id(older) ||
+  return find_origin_id(newer, older.version()).value_or(0) != get_origin_id(older) ||
+         (!older.origins().empty() &&
           find_origin_id(newer, older.origins(0).first_version()) != older.origins(0).origin_id());
 }
 

@@ -22,7 +22,7 @@ bool drop_old_origins(proto::ClusterMap& map, uint64_t min_version);
 [[nodiscard]] bool may_follow_from(const proto::ClusterMap& map, uint64_t version,
                                    uint64_t origin_id);
 
-// Whether neither map is known to follow from the other. One without an origin precedes all.
+// Whether neither map is known to follow from the other.
 [[nodiscard]] bool have_diverged(const proto::ClusterMap& map, const proto::ClusterMap& other);
 // Returns the first version in which such maps differ, or 0 if they have not diverged.
 [[nodiscard]] uint64_t find_diverged_version(const proto::ClusterMap& map,

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <cerrno>
 #include <numeric>
 
@@ -352,6 +354,20 @@ TEST(MapHistory, ServerRejoinsAfterMoreElectionsThanTheMapNormallyRecords) {
   const proto::MembershipStatus status = cluster.change_membership({}).value();
   EXPECT_TRUE(status.servers(4).is_reachable());
   EXPECT_EQ(status.cluster_map().origins_size(), 128);
+}
+
+TEST(MapHistory, OfAnOlderReleaseDivergesFromARestoredOne) {
+  proto::ClusterMap abandoned;
+  abandoned.set_version(3);
+  const auto is_detected = [&](uint64_t version_at_upgrade) {
+    proto::ClusterMap restored;
+    restored.set_version(version_at_upgrade);
+    add_map_origin(restored, 10);
+    add_map_origin(restored, 20);
+    return have_diverged(restored, abandoned);
+  };
+  EXPECT_TRUE(is_detected(2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected(3)) << "bug 205", "bug 205");
 }
 
 TEST(MapHistory, DivergesOnlyAfterARestoreOrInAnotherFileSystem) {
