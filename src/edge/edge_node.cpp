@@ -251,6 +251,9 @@ class EdgeService final : public EdgeNode {
         *reply.add_epochs() = std::move(epoch);
       }
       reply.set_was_attached(log->history_position.has_value());
+      if (log->history_position) {
+        *reply.mutable_history_position() = *log->history_position;
+      }
       reply.set_is_complete(log->sealed_sequence &&
                             log->get_end_sequence() >= *log->sealed_sequence);
     }

@@ -278,6 +278,19 @@ TEST_F(Restore, ACopyDoesNotDiscardTheEdgeLogOfASessionThatUsedALaterState) {
   EXPECT_EQ(cluster_.add_client().read_file("/d/saved"), "content");
 }
 
+TEST_F(Restore, RecoveryIgnoresEpochsThatFollowAnUndoneChange) {
+  TestClient& writer = add_writer(cluster_, "/d");
+  write_file(writer, "/d/public");
+  copy_servers();
+  TestClient& owner = cluster_.add_client();
+  ASSERT_OK(owner.set_attributes("/", {.mode = 0700}));
+  ASSERT_OK(writer.create_file("/d/secret", "content"));
+  ASSERT_OK(writer.save_mutations());
+  writer.crash_client();
+  restore_servers();
+  EXPECT_THAT(cluster_.add_client().list_directory("/d").value(), ElementsAre("public"));
+}
+
 TEST_F(Restore, TheOriginalRecoversASessionThatACopyHasRecovered) {
   TestClient& writer = add_writer(cluster_, "/d");
   write_file(writer, "/d/committed");

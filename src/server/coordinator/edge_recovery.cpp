@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "model/epoch_encryption.h"
 #include "server/coordinator/flow_control.h"
+#include "server/history_records.h"
 
 namespace epochfs::server {
 namespace {
@@ -107,6 +108,16 @@ void EdgeRecovery::handle_reply(size_t edge_index, Sequence after_sequence,
                                 proto::EdgeRecoverReply reply) {
   Edge& edge = edges_[edge_index];
   edge.answer.emplace(edge.link->get_credential_id(), reply);
+  // Such epochs may depend on changes that a restore has undone, like the chmod of an ancestor.
+  if (!reply.epochs().empty() && reply.has_history_position() &&
+      !contains_history_position(session_.leader.get_records(), reply.history_position())) {
+    PROBE("coordinator.epochs_of_lost_history_ignored");
+    spdlog::warn(
+        "recovery of session_id={} ignores the log at address={}: its client has used a later "
+        "state of this shard",
+        session_.get_session_id(), session_.record.edge_addresses(static_cast<int>(edge_index)));
+    reply.clear_epochs();
+  }
   decrypt_epochs(session_.record.epoch_key(), reply);
   Sequence end_sequence = after_sequence;
   for (proto::EdgeEpoch& epoch : *reply.mutable_epochs()) {
