@@ -1,25 +1,26 @@
 # Bug 548: a mount hangs after the restore of replaced servers
 
-Status: fixed.
+Status: open.
 
 Found by an independent tester (a model).
 
 ## Symptom
 
-`stat` and `flush` waited for good instead of failing with `EIO`.
+`stat` and `flush` wait instead of failing with `EIO`.
 
 ## Cause
 
-The mount's map listed the restored servers as removed, so it never asked them to check its history.
+The mount's map lists the restored servers as removed, so it never asks them to check its history.
 
 ## Fix
 
-While no member leads, the mount also tries the servers that the map of a bootstrap server names.
+An attempt also asked the servers that the map of a bootstrap server names. It was undone because of bug 580. The
+mount cannot distinguish a restore from a test of a backup on removed servers during an outage of the present ones,
+and only waiting loses nothing in both cases.
 
 ## Tests
 
-`tests/reproducers/operator/restore_after_server_replacement_hangs_mount.py` failed before the fix, and passed in
-one run with it.
+`tests/reproducers/operator/restore_after_server_replacement_hangs_mount.py` is an expected failure.
 
 ## Cost
 

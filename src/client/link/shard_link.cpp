@@ -383,21 +383,6 @@ void ShardLink::request_leader_map() {
   });
 }
 
-// A restore returns the shard to servers that the link's map lists as removed. Only their leader
-// can report the loss of the history.
-void ShardLink::add_fallback_servers(const proto::ClusterMap& cluster_map) {
-  if (!is_valid_cluster_map(cluster_map) || options_.shard_id >= count_placements(cluster_map)) {
-    return;
-  }
-  ShardServers& servers = options_.servers;
-  for (const ServerId server_id : list_host_ids(get_placement(cluster_map, options_.shard_id))) {
-    if (server_id < servers.addresses.size() && !contains_server(servers.member_ids, server_id) &&
-        !contains_server(servers.fallback_ids, server_id)) {
-      servers.fallback_ids.push_back(server_id);
-    }
-  }
-}
-
 void ShardLink::adopt_cluster_map(const proto::ClusterMap& cluster_map) {
   // The cluster file changes the address of a bootstrap server within one version.
   if (!options_.map_version || cluster_map.version() < *options_.map_version ||
@@ -434,7 +419,6 @@ void ShardLink::request_bootstrap_map() {
       {.on_message =
            [this](const proto::Message& reply) {
              adopt_cluster_map(reply.cluster_map());
-             add_fallback_servers(reply.cluster_map());
              bootstrap_connection_.reset();
            },
        .on_closed = [this](const Error&) { bootstrap_connection_.reset(); }});

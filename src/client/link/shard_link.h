@@ -121,7 +121,6 @@ class ShardLink {
   [[nodiscard]] LeaderSearch::Handlers make_search_handlers();
   void request_bootstrap_map();
   void request_leader_map();
-  void add_fallback_servers(const proto::ClusterMap& cluster_map);
   void follow_hint(const proto::NotLeader& hint, std::string error);
   void adopt_cluster_map(const proto::ClusterMap& cluster_map);
   ReplyHandler remove_request(uint64_t request_id);
