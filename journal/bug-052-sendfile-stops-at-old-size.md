@@ -32,7 +32,7 @@ be wrong, and each later read would depend on a shrink, which the kernel can ign
 
 ## What remains
 
-- After a truncation within a page, or beside a waiting read or write, `FIONREAD` is too large for a few round trips. The
+- After a truncation within a page of a file that is cached through an `O_RDWR` descriptor, or beside a waiting read or write, `FIONREAD` is too large for a few round trips. The
   attempt to apply those without a lease caused [bug 411](bug-411-fault-beside-unleased-shrink.md).
 - A mount whose session has expired keeps the old size until its next session. No request exists that it could fail.
 - A writer before 0.3.0 does not wait.
@@ -41,7 +41,7 @@ be wrong, and each later read would depend on a shrink, which the kernel can ign
 
 `tests/reproducers/programs/known_sendfile_stops_at_old_size.py` passes. Six tests of sizes in
 `tests/cluster/test_watches.py` failed before, and pass. `test_a_truncation_within_a_page_reaches_the_other_kernel` is an
-expected failure. `tests/participant/watch_test.cpp` covers the shard.
+expected failure for `O_RDWR`. `tests/participant/watch_test.cpp` covers the shard.
 
 ## Cost
 

@@ -17,7 +17,8 @@ removed its data.
 ## Fix
 
 During such a shrink, a fill beyond the new end is answered without a lease, and the writer waits until the `statx` has
-returned. The partial last page would need its data, so a size within a page is applied under a lease, after the writer's call.
+returned. The partial last page would need its data, so a size within a page is applied under a lease, after the writer's call,
+if the file has been cached through an `O_RDWR` descriptor.
 
 ## Tests
 

@@ -185,10 +185,18 @@ def test_paths_follow_a_move_during_an_expired_session(start_cluster):
         assert get_kernel_path(watcher) == str(cluster.mounts[1] / "new/build")
 
 
-@expect_bug(52, strict=False)
-def test_a_truncation_within_a_page_reaches_the_other_kernel(directories):
+@pytest.mark.parametrize(
+    "flags",
+    [
+        os.O_RDONLY,
+        os.O_RDWR | os.O_APPEND,
+        pytest.param(os.O_RDWR, marks=expect_bug(52, strict=False)),
+    ],
+)
+def test_a_truncation_within_a_page_reaches_the_other_kernel(directories, flags):
     (directories[0] / "file").write_bytes(bytes(100))
-    with open_descriptor(directories[1] / "file") as watcher:
+    with open_descriptor(directories[1] / "file", flags) as watcher:
+        os.pread(watcher, 1, 0)
         for size in range(90, 80, -1):
             os.truncate(directories[0] / "file", size)
             first_size = get_kernel_size(watcher)

@@ -59,8 +59,8 @@ void Coherence::apply_committed_size(InodeId inode_id, uint64_t read_sequence, c
   }
   const uint64_t size_bytes = status->size_bytes();
   if (size_bytes < inode->reported.size_bytes || (inode->has_shrunk && !inode->is_size_confirmed)) {
-    if (size_bytes % options_.page_bytes == 0 && find_activity(inode_id) == nullptr &&
-        !has_resize(inode_id)) {
+    if ((size_bytes % options_.page_bytes == 0 || !inode->may_be_mapped) &&
+        find_activity(inode_id) == nullptr && !has_resize(inode_id)) {
       start_shrink(inode_id, *status, on_done);
       return;
     }
@@ -154,7 +154,9 @@ Result<bool> Coherence::fill_beyond_shrink(Request& fill) {
   if (activity->is_refreshing) {
     return poll_request(fill);
   }
-  if (!inode.is_size_confirmed) {
+  const bool is_last_page =
+      fill.range.begin < size_bytes && fill.range.end - fill.range.begin <= options_.page_bytes;
+  if (!inode.is_size_confirmed || is_last_page) {
     return false;
   }
   if (fill.range.begin < size_bytes) {  // The kernel repeats a failed read-ahead page by page.
