@@ -7,6 +7,8 @@
 // answers a request that depends on it. A notification raises the size. For any other change, the
 // daemon itself calls stat on the inode.
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 #include <chrono>
 #include <functional>
@@ -14,6 +16,7 @@
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
+#include "fuse/process/call_registers.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -157,10 +160,18 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
     return {};
   }
   if (activity == nullptr || !activity->is_refreshing) {
-    // The resize for which a drain waits may sleep on a fill that needs this refresh.
-    if (is_draining(inode_id, is_fill && (has_resize(inode_id) || request.missed_lease_count != 0)
+    // The resize for which a drain waits may sleep on a fill that needs this refresh. Its end is
+    // observed through the lock of the inode, which lseek holds during its GETATTR.
+    const bool may_block_drain = (is_fill || has_file_handle) && has_resize(inode_id);
+    if (is_draining(inode_id, may_block_drain || (is_fill && request.missed_lease_count != 0)
                                   ? Drain::Phase::kThreads
                                   : Drain::Phase::kResizes)) {
+      if (has_file_handle) {
+        ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+        if (parse_call_registers(call.registers).value_or(CallRegisters{}).number == SYS_lseek) {
+          record_lock_holder(request, inode_id);
+        }
+      }
       return postpone_request(request, drain_waiters_);
     }
     // So may the call of the previous refresh.
