@@ -144,6 +144,7 @@ void Coherence::finish_request(Request& request, std::errc code) {
   hold_start_times_.erase(request.arrival_sequence);
   held_request_count_ -= request.is_held ? 1 : 0;
   held_own_request_count_ -= request.is_held_own_request ? 1 : 0;
+  locked_file_ids_.erase(request.arrival_sequence);
   watcher_wait_locks_.erase(request.arrival_sequence);
   const bool was_tracked = std::exchange(request.is_tracked, false);
   if (was_tracked) {

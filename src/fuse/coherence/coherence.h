@@ -112,6 +112,9 @@ class Coherence final : public client::UpperCache {
   void invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) override;
   bool wait_for_mutations(const std::vector<KeyRange>& ranges, const Task& on_done) override;
   [[nodiscard]] bool is_file_open(InodeId inode_id) override;
+  // Each reports that the call of `request`, which has just arrived, holds the lock of that file.
+  void record_locked_file(const Request& request, InodeId inode_id);
+  void record_locked_entry(const Request& request, InodeId parent_id, std::string_view name);
   // Invalidates everything that the kernel caches, while the session may continue.
   void drop_all_caches();
   // Returns the reserved files whose latest page was reserved in [`begin_time`, `end_time`).
@@ -729,6 +732,8 @@ class Coherence final : public client::UpperCache {
   absl::btree_multiset<InodeId> discarding_ids_;  // One for each running discard_pages.
   Resizes locked_resizes_;                        // The calls that hold the lock of the inode.
   absl::flat_hash_map<pid_t, InodeId> resized_file_ids_;  // Its keys, by thread.
+  // The open files of record_locked_file, by the arrival sequence of the unanswered request.
+  absl::btree_multimap<uint64_t, InodeId> locked_file_ids_;
   Resizes refresh_resizes_;
   Resizes announced_writes_;  // `is_applied` tells that the call has sent its WRITE or FALLOCATE.
   absl::flat_hash_map<InodeId, AppendState> append_states_;

@@ -128,6 +128,24 @@ bool Coherence::wait_for_starved_read(Drain& drain, bool is_size_stable) {
                                                        drain.start_time + kStarvedReadTimeout);
 }
 
+// The previous holders of the lock have returned.
+void Coherence::record_locked_file(const Request& request, InodeId inode_id) {
+  if (is_file_open(inode_id)) {
+    locked_file_ids_.emplace(request.arrival_sequence, inode_id);
+    end_locked_resize(inode_id);
+    end_announced_write(inode_id);
+  }
+}
+
+// With a recalled name or a placeholder, the kernel may have locked another inode.
+void Coherence::record_locked_entry(const Request& request, InodeId parent_id,
+                                    std::string_view name) {
+  if (const InodeId child_id = inodes_.get_dentry_child(parent_id, name);
+      !substituted_ids_.contains(child_id) && find_recalled_names(parent_id, name).empty()) {
+    record_locked_file(request, child_id);
+  }
+}
+
 // Before Linux 6.16, a page counts as clean while its write-back is queued behind a close, an fsync
 // or a truncation. Those hold the lock of the inode, for which the expiry of any name in a regular
 // file also waits, unless another call is known to hold it. A page job then waits for the
@@ -151,6 +169,8 @@ bool Coherence::pass_inode_locks(Drain& drain) {
   // Without a reservation no write-back is left, and a truncation may wait for this recall.
   absl::erase_if(*drain.locked_ids, [this](InodeId file_id) {
     return !reserved_ids_.contains(file_id) ||
+           std::ranges::any_of(locked_file_ids_,
+                               [=](const auto& lock) { return lock.second == file_id; }) ||
            has_held_request(file_id, [](const Request& request) {
              return request.kind == RequestKind::kCachedWrite ||
                     request.kind == RequestKind::kDirectWrite || request.holds_inode_lock;
@@ -160,8 +180,9 @@ bool Coherence::pass_inode_locks(Drain& drain) {
   // sleeps only for a write-back or its own truncation.
   if (drain.is_probe_due) {
     for (const InodeId file_id : *drain.locked_ids) {
-      // A write may sleep on a fill before its first request, to clear the gap that it skips.
-      if (admit_page_requests(drain, file_id) && drain.phase == Drain::Phase::kResizes) {
+      // An announced write may sleep on a fill, to clear the gap that it skips.
+      if (has_resize(file_id) && admit_page_requests(drain, file_id) &&
+          drain.phase == Drain::Phase::kResizes) {
         return false;
       }
       probe_stall(

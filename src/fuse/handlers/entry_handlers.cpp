@@ -142,6 +142,7 @@ void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, c
             save_descriptor_link(request, std::bind_front(reply_to_earlier_link, inode_id, entry)));
         return reply_with_entry(request, entry, child);
       });
+  get_adapter(handle).get_coherence().record_locked_file(*link_request, inode_id);
   get_adapter(handle).run_after_write_back(make_object_range(inode_id), link_request);
 }
 
@@ -167,7 +168,8 @@ Result<void> keep_dentry_after_error(FuseRequest& request, const EntryName& entr
 
 template <Result<void> (client::Operation::*Remove)(InodeId, std::string_view)>
 void handle_removal(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
-  get_adapter(handle).run_mutation(
+  FuseAdapter& adapter = get_adapter(handle);
+  const FuseRequestPointer removal_request = adapter.make_mutation_request(
       handle,
       [entry = EntryName{parent_id, name}](FuseRequest& request,
                                            client::Operation& operation) -> Result<void> {
@@ -182,6 +184,8 @@ void handle_removal(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
         coherence.record_removal(request, entry.parent_id, entry.name);
         return reply_with_success(request);
       });
+  adapter.get_coherence().record_locked_entry(*removal_request, parent_id, name);
+  adapter.get_runner().run_request(removal_request);
 }
 
 Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
@@ -236,6 +240,8 @@ void handle_rename(fuse_req_t handle, fuse_ino_t source_parent_id, const char* s
                 ? kAllKeys
                 : adapter.get_coherence().get_range_below_name(source_parent_id, source_name);
   }
+  adapter.get_coherence().record_locked_entry(*rename_request, source_parent_id, source_name);
+  adapter.get_coherence().record_locked_entry(*rename_request, target_parent_id, target_name);
   adapter.run_after_write_back(range, rename_request);
 }
 

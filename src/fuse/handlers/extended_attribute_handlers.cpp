@@ -162,20 +162,26 @@ Result<void> check_capability_removal(FuseRequest& request, const proto::Access&
 // Removes the attribute if `value` is absent.
 void change_attribute(fuse_req_t handle, InodeId inode_id, const char* raw_name,
                       std::optional<std::string> value, int flags) {
+  FuseAdapter& adapter = get_adapter(handle);
+  const auto make_request = [&](FuseRequest::Body body) {
+    FuseRequestPointer request = adapter.make_mutation_request(handle, std::move(body));
+    if (raw_name != kCapabilityName) {  // Its removal can be a part of an announced write.
+      adapter.get_coherence().record_locked_file(*request, inode_id);
+    }
+    return request;
+  };
   if (is_acl_name(raw_name)) {
-    FuseAdapter& adapter = get_adapter(handle);
     const auto body = [inode_id, name = std::string(raw_name), value = std::move(value)](
                           FuseRequest& request, client::Operation& operation) {
       return change_acl(request, operation, inode_id, name, value);
     };
     adapter.run_after_write_back(adapter.get_coherence().get_range_below_inode(inode_id),
-                                 adapter.make_mutation_request(handle, body));
+                                 make_request(body));
     return;
   }
-  get_adapter(handle).run_mutation(
-      handle,
-      [inode_id, flags, name = std::string(raw_name), value = std::move(value)](
-          FuseRequest& request, client::Operation& operation) -> Result<void> {
+  const FuseRequestPointer change_request =
+      make_request([inode_id, flags, name = std::string(raw_name), value = std::move(value)](
+                       FuseRequest& request, client::Operation& operation) -> Result<void> {
         ASSIGN_OR_RETURN(const proto::Access* access,
                          get_checked_access(request, operation, inode_id, name, W_OK));
         const bool exists = find_extended_attribute(*access, name) != nullptr;
@@ -189,6 +195,7 @@ void change_attribute(fuse_req_t handle, InodeId inode_id, const char* raw_name,
         return apply_changes(request, operation, inode_id,
                              {.extended_attribute = client::ExtendedAttributeChange{name, value}});
       });
+  adapter.get_runner().run_request(change_request);
 }
 
 void handle_setxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name, const char* value,
