@@ -15,5 +15,5 @@ while only requests at fences wait, an unknown call passes it if no name is stal
 The cost is a LOOKUP for each name on each path of such a caller. Visible callers pay nothing.
 
 The stall remains if a visible process has cached the directory's names, or while another request of the mount waits for
-long. No test shows that case. Restarting a hidden call there was tried and undone: all such threads have the id 0, so a
+long. With `--visible-reader` the script shows the first case, as an expected failure. Restarting a hidden call there was tried and undone: all such threads have the id 0, so a
 second restart reached the program as `ESTALE` in the kernel model.

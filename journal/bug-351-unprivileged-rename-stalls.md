@@ -12,4 +12,5 @@ A restarted call looks up its last name under that lock. If this was its previou
 waited for 1 s, it now passes.
 
 `tests/reproducers/mount/unprivileged_rename_between_directories_stalls.py` passes. Such a call still waits for 1 s, and for
-the names' timeout while a lookup or change of the mount waits for a cut office.
+the names' timeout while a lookup or change of the mount waits for a cut office. With `--cut-office` the script shows that, as an
+expected failure.

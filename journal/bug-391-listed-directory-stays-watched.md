@@ -23,7 +23,8 @@ directory. Dropping the dentry instead would detach mounts.
 
 ## Tests
 
-`tests/reproducers/programs/one_listing_makes_renames_synchronous.py` passes.
+`tests/reproducers/programs/one_listing_makes_renames_synchronous.py` passes. With `--absent-name` it is an expected failure:
+16 round trips per rename.
 
 ## Cost
 

@@ -18,7 +18,9 @@ names that the lookup has leased.
 ## Attempts
 
 None was built. A waiter could stop claiming its ranges without a conflict, but the order of claims is what lets the
-oldest operation complete. The lookup also holds the directory's lock, as in bug 109.
+oldest operation complete. `AcquireScheduler::update_claims` does claim every required range. But without that claim, the
+creation would recall the directory from the third mount. That expiry queues for the lock which the lookup holds, and the
+read of the sibling queues behind it, as in bug 109.
 
 ## Tests
 

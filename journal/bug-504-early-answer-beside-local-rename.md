@@ -25,8 +25,9 @@ take longer without being blocked.
 ## What remains
 
 If both mounts move a directory that the other uses, each holds the lock that the other's lookup needs. One of them
-must return first, and `getcwd` is old until the other has.
+must return first, and `getcwd` is old until the other has. A restart would release those locks, but both renames are
+already committed. Excluding that takes a cluster-wide lock, behind which a cut office would block all such renames.
 
 ## Tests
 
-`tests/reproducers/programs/concurrent_renames_leave_old_parent.py` passes.
+`tests/reproducers/programs/concurrent_renames_leave_old_parent.py` passes. With `--between-directories` it is an expected failure.

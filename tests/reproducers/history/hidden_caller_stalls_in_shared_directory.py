@@ -6,6 +6,7 @@ mounts, two processes create, look up and unlink symlinks in one directory. The 
 as long as `entry_timeout`.
 Expected: every call returns within 10 s.
 Control: the daemon stays in the callers' PID namespace.
+With --visible-reader a process in the daemon's namespace keeps looking up those names.
 """
 import contextlib
 import mmap
@@ -13,6 +14,7 @@ import os
 import random
 import signal
 import subprocess
+import sys
 import time
 
 from support.cluster import start_cluster
@@ -20,6 +22,13 @@ from support.processes import EPOCHFS, read_kernel_stack
 from support.runner import IS_CONTROL, Outcome, run_reproducer
 
 RUN_SECONDS, CALL_TIMEOUT_SECONDS, CALLER_COUNT, DIRECTORY_COUNT = 40, 10, 4, 100
+VISIBLE_READER = f"""
+import os, sys, time
+while True:
+    for name in range(4):
+        os.path.lexists("%s/%d/%d" % (sys.argv[1], 2 * time.monotonic() % {DIRECTORY_COUNT}, name))
+    time.sleep(0.001)
+"""
 
 
 def wait_until(predicate):
@@ -64,6 +73,11 @@ def run_case():
                 subprocess.run, ["umount", "-f", "-l", cluster.get_path(1)], timeout=30
             )
             wait_until(lambda: os.path.ismount(cluster.get_path(1)))
+            if "--visible-reader" in sys.argv:
+                prefix = ["nsenter", f"--pid=/proc/{daemon.pid}/ns/pid_for_children"]
+                cluster.start_logged_process(
+                    "reader", *prefix, sys.executable, "-c", VISIBLE_READER, cluster.get_path(1)
+                )
         start_times = memoryview(mmap.mmap(-1, 8 * CALLER_COUNT)).cast("d")
         for index in range(CALLER_COUNT):
             start_times[index] = time.monotonic()

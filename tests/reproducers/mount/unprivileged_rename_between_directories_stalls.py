@@ -5,10 +5,12 @@ processes on two mounts create files in tmp/, rename them into new/, and claim t
 a rename into cur/. Each round of 1.5 s uses new directories.
 Expected: no rename takes over 15 s.
 Control: the daemons run as root.
+With --cut-office an unrelated lookup on each mount waits for a cut office meanwhile.
 """
 
 import contextlib
 import os
+import sys
 import time
 
 from support.cluster import start_cluster
@@ -19,6 +21,7 @@ PROCESS_COUNT = 4
 ROUND_COUNT = 25
 ROUND_SECONDS = 1.5
 MAX_RENAME_SECONDS = 15
+HAS_CUT_OFFICE = "--cut-office" in sys.argv
 
 
 def measure_rename(source_path, target_path):
@@ -42,8 +45,25 @@ def run_queue(directory):
     return int(max(durations))
 
 
+def start_blocked_lookups(cluster):
+    os.makedirs(cluster.get_path(2, "offices/private"))
+    cluster.flush_mount(2)
+    for index in range(2):
+        os.mkdir(cluster.get_path(index, f"mount-{index}"))
+        os.listdir(cluster.get_path(index))
+    write_file(cluster.get_path(2, "offices/private/file"), b"data")
+    cluster.partition_nodes("site-2")
+    for index in range(2):
+        cluster.start_caller(os.stat, cluster.get_path(index, "offices/private/file"))
+
+
 def run_case():
-    with start_cluster("--servers=1", "--rtt=1ms", "-o", "busy_poll=0") as cluster:
+    options = ["--mounts=3", "--sites=3"] if HAS_CUT_OFFICE else []
+    with start_cluster("--servers=1", "--rtt=1ms", "-o", "busy_poll=0", *options) as cluster:
+        if HAS_CUT_OFFICE:
+            for round_index in range(ROUND_COUNT):
+                os.mkdir(cluster.get_path(0, round_index))
+            start_blocked_lookups(cluster)
         for round_index in range(ROUND_COUNT):
             for name in ("tmp", "new", "cur"):
                 os.makedirs(cluster.get_path(0, f"{round_index}/{name}"))

@@ -3,9 +3,11 @@
 Trigger: another mount has listed the directory once. No process there uses it any more.
 Expected: after the first recall, renames and chowns are local.
 Control: no other mount has listed it.
+With --absent-name that mount has also looked up an absent name in the directory.
 """
 
 import os
+import sys
 import time
 
 from support.cluster import start_cluster
@@ -31,6 +33,8 @@ def run_case():
         os.makedirs(f"{parent}/0")
         if not IS_CONTROL:
             run_command("ls", "-l", cluster.get_path(1, "tree"))
+            if "--absent-name" in sys.argv:
+                assert not os.path.exists(cluster.get_path(1, "tree/0/absent"))
         actual = {
             "chown": measure_round_trips(lambda index: os.chown(f"{parent}/0", index + 1, -1)),
             "rename": measure_round_trips(
