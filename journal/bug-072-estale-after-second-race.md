@@ -28,7 +28,8 @@ directories it passes. A second closing is ignored if neither they nor the call'
 `EACCES` if both do. A hidden caller no longer restarts for a `chmod` that takes its access from nobody.
 
 A truncation or `utimensat` on the same mount no longer counts as a change of permissions. It restarted the waiting `open` of
-a hidden root, twice in seed 6007100454.
+a hidden root, twice in seed 6007100454. Nor does a hidden root restart for a `chmod` of its own
+directory that it could already search only by a capability.
 
 Two different reasons, and the calls of hidden callers, still give the error. Delaying recalls during a restart was
 rejected: the restart waits for leases itself, so two mounts could deadlock. A placeholder for each hidden lookup of a

@@ -1,5 +1,6 @@
 #include "fuse/handlers/closed_ancestors.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -17,8 +18,12 @@ bool is_search_denied(const Caller& caller, const proto::Access& access) {
 
 bool may_have_lost_search(const Caller& caller, const proto::Access& former,
                           const proto::Access& access) {
-  return !caller.check_access(access, X_OK) && !is_search_denied(caller, former) &&
-         grants_to_more_users(former, access, X_OK);
+  // Such an owner has passed only by a capability, which no chmod takes away.
+  const bool needed_capability =
+      former.user_id() == caller.get_user_id() && (former.mode() & S_IXUSR) == 0 &&
+      former.user_id() == access.user_id() && former.group_id() == access.group_id();
+  return !needed_capability && !caller.check_access(access, X_OK) &&
+         !is_search_denied(caller, former) && grants_to_more_users(former, access, X_OK);
 }
 
 // Returns null for a directory that the credential cannot reach, or that was removed.
