@@ -13,11 +13,19 @@ After a `setxattr` on the same mount, one `stat` returned the previous change ti
 Not confirmed. The kernel marks attributes valid before it stores them, and reads them without a lock; see
 [kernel-model.md](kernel-model.md#one-old-change-time-on-linux-61).
 
-## Fix
+## Attempts
 
-None tried. Replies could have no timeout until one of them has been applied.
+A prototype gave replies no timeout until one thread had received the new attributes twice. It showed no old time in 147,000
+changes, against 2 in 188,000 without it, which proves nothing. It was not kept. It adds at least one GETATTR to each change, and
+cannot close the race in kernels with the eviction counter: their `fuse_change_attributes_common` clears the invalid flags before
+it stores the new timeout, and an invalidation leaves the old timeout in place.
+
+Two methods would be right. The kernel could cache no attributes, which costs a request for each name on each path and for each
+`read`. Or each change and recall could wait for a `statx` by the daemon. Neither was built.
 
 ## Tests
 
 `test_late_reply_does_not_hide_a_change_by_the_same_mount` showed it once at 14b7727, and in 1 of 36 runs at
 14840dc. One old time among its 1,000 changes is an expected failure, and a second one fails the test.
+At a load average of
+about 200, one run had two. `tests/reproducers/mount/stat_beside_another_returns_old_time.py` shows it about once in 100,000 changes.
