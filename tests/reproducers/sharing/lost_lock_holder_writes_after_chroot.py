@@ -39,8 +39,9 @@ def run_case():
         cluster.start_caller(run_holder)
         os.read(result_pipe[0], 1)
         cluster.partition_nodes("mount-0")
-        fcntl.flock(os.open(cluster.get_path(1, "job/lock"), os.O_RDONLY), fcntl.LOCK_EX)
-        write_file(cluster.get_path(1, "job/state"), b"second holder")
+        with open(cluster.get_path(1, "job/lock")) as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            write_file(cluster.get_path(1, "job/state"), b"second holder")
         cluster.heal_partitions()
         require_within(lambda: cluster.count_sessions(0) > 1)
         os.write(start_pipe[1], b"x")

@@ -20,17 +20,16 @@ def run_case():
         mount, local = cluster.get_path(0), cluster.work_directory
         write_file(cluster.get_path(1, "lock"), b"")
         os.mkfifo(local / "start")
-        cluster.start_shell(
-            f"""
+        cluster.start_shell(f"""
             exec 9<{mount}/lock; flock 9
             ( (read <{local}/start; echo -n first holder >{mount}/state; touch {local}/done) & )
             exec 9<{"&-" if IS_CONTROL else f"{mount}/lock"}
-            touch {local}/ready; sleep 100"""
-        )
+            touch {local}/ready; sleep 100""")
         require_within((local / "ready").exists)
         cluster.partition_nodes("mount-0")
-        fcntl.flock(os.open(cluster.get_path(1, "lock"), os.O_RDONLY), fcntl.LOCK_EX)
-        write_file(cluster.get_path(1, "state"), b"second holder")
+        with open(cluster.get_path(1, "lock")) as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            write_file(cluster.get_path(1, "state"), b"second holder")
         cluster.heal_partitions()
         require_within(lambda: cluster.count_sessions(0) > 1)
         write_file(local / "start", b"\n")

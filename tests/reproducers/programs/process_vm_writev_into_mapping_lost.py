@@ -1,0 +1,53 @@
+"""Data that process_vm_writev has stored in a shared mapping is lost, although fsync succeeds.
+
+Trigger: one mount and no fault. Another process calls lseek(SEEK_DATA) on the file, as cp does.
+Expected: the file has the stored data.
+Control: the data is stored with memcpy.
+"""
+
+import ctypes
+import mmap
+import os
+
+from support.cluster import start_cluster
+from support.files import LIBC, MIB, read_file, write_file
+from support.io_uring import get_address
+from support.runner import IS_CONTROL, run_reproducer
+
+FILE_BYTES = MIB
+ROUND_COUNT = 20
+
+
+def seek_repeatedly(path):
+    descriptor = os.open(path, os.O_RDONLY)
+    while True:
+        os.lseek(descriptor, 0, os.SEEK_DATA)
+
+
+def store_data(mapping, data):
+    if IS_CONTROL:
+        mapping[:] = data
+        return
+    source, target = (
+        (ctypes.c_size_t * 2)(get_address(buffer), len(data)) for buffer in (data, mapping)
+    )
+    count, flags = ctypes.c_ulong(1), ctypes.c_ulong(0)
+    assert LIBC.process_vm_writev(os.getpid(), source, count, target, count, flags) == len(data)
+
+
+def run_case():
+    with start_cluster("--servers=1", "--mounts=1", "--rtt=2ms") as cluster:
+        path = cluster.get_path(0, "file")
+        write_file(path, b"." * FILE_BYTES)
+        cluster.start_caller(seek_repeatedly, path)
+        descriptor = os.open(path, os.O_RDWR)
+        mapping = mmap.mmap(descriptor, 0)
+        lost_bytes = 0
+        for value in range(1, ROUND_COUNT + 1):
+            store_data(mapping, bytearray([value]) * FILE_BYTES)
+            os.fsync(descriptor)
+            lost_bytes += FILE_BYTES - read_file(path).count(value)
+        return {"lost_bytes": 0}, {"lost_bytes": lost_bytes}
+
+
+run_reproducer(run_case)
