@@ -20,11 +20,13 @@ def run_case():
         mount, local = cluster.get_path(0), cluster.work_directory
         write_file(cluster.get_path(1, "lock"), b"")
         os.mkfifo(local / "start")
-        cluster.start_shell(f"""
+        cluster.start_shell(
+            f"""
             exec 9<{mount}/lock; flock 9
             ( (read <{local}/start; echo -n first holder >{mount}/state; touch {local}/done) & )
             exec 9<{"&-" if IS_CONTROL else f"{mount}/lock"}
-            touch {local}/ready; sleep 100""")
+            touch {local}/ready; sleep 100"""
+        )
         require_within((local / "ready").exists)
         cluster.partition_nodes("mount-0")
         with open(cluster.get_path(1, "lock")) as lock_file:
