@@ -23,7 +23,7 @@ A daemon without root now applies the smaller size itself; see [bug
 264](bug-264-unprivileged-read-past-end.md).
 
 If no refresh could reach the file within 1 s, the caller applied that size, and truncated the pages unobserved. Now no
-caller gets the smaller size of an open file. A lookup or `stat` gets a reply that the kernel ignores. Any other call waits
+caller gets the smaller size of a file that is open with `O_RDWR`. A lookup or `stat` gets a reply that the kernel ignores. Any other call waits
 for ten attempts, and then fails with `ESTALE`. The fix of [bug 535](bug-535-temporary-name-blocks-root.md) makes those
 attempts independent of the root's lock.
 
@@ -42,11 +42,12 @@ an expected failure. No script shows the loss on a real kernel.
 ## Cost
 
 A rare `EIO` or `SIGBUS` instead of a silent loss. If the daemon can reach neither a mount point nor the caller's
-descriptors, as after `umount -l`, I/O on a file that another mount has shrunk fails with `ESTALE` until its last `close`.
+descriptors, as after `umount -l`, I/O on such a file that another mount has shrunk fails with `ESTALE` until its last `close`.
 
 ## What remains
 
 That error. `truncate_inode_pages_range` sleeps on the page and clears it after the reply, so only a
-failed fill keeps it from being used. No case of a silent loss is known.
+failed fill keeps it from being used. Without an `O_RDWR` descriptor, the caller still truncates the pages of an unreachable
+file. That loses no store, but by the code a read can return zeros if the caller is preempted until after the next extension.
 
 One of 3,000 seeds of the resize workload gave that `EIO`.

@@ -27,4 +27,4 @@ which was an expected failure.
 
 Two lookups per such truncation.
 
-If that lookup fails, the call waits and then fails; see [bug 24](bug-024-shrink-then-growth.md).
+If that lookup fails, the caller applies the size or fails; see [bug 24](bug-024-shrink-then-growth.md).

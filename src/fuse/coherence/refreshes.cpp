@@ -210,7 +210,8 @@ Result<bool> Coherence::withhold_smaller_size(Request& request, const client::In
     invalidate_attributes(view.inode_id);
     return true;
   }
-  if (!options_.has_open_requests) {  // No store exists, and the file may be closed.
+  if (inode.mappable_count == 0) {  // The caller can discard no store, and an open waits for it.
+    revalidated_files_.try_emplace(view.inode_id);
     request.ignored_refresh_count = kRefreshImpossible;
     return false;
   }
