@@ -23,7 +23,7 @@ which also gives the right answer for a working directory beneath the closed anc
 after the mount has twice had no waiting request, at least 10 s apart.
 
 A `stat` restarts if its path argument is not empty. A request of a caller that `/proc` hides restarts if it
-is a truncation, or if that caller was waiting during the recall and its user has not opened the object. A hidden user 0
+is a truncation, or if that caller was waiting during the recall and probably has no descriptor of the object. A hidden user 0
 restarts only if it needed no capability for the ancestor during that wait, so one closing restarts a real root once. The kernel does
 not restart `bind` or the last lookup of `mkdir`, so their path argument decides.
 
@@ -46,7 +46,7 @@ for user 0 without capabilities.
 After such a recall, an unprivileged caller needs the lease on that ancestor once, even for a
 relative path. A build pays one test of an empty table per request otherwise, and one map entry per open file.
 
-A hidden `fstat` that waits during the closing fails with `ESTALE` if another user has opened its descriptor, or if the mount
+A hidden `fstat` that waits during the closing fails with `ESTALE` if an unrelated process of another user has passed it the descriptor, or if the mount
 has no OPEN requests. Its request equals that of a `stat`.
 
 ## Limits
@@ -55,4 +55,6 @@ Threads of one user outside the daemon's PID namespace share one check, because 
 caller that has no request waiting at the recall is not checked. Both need a thread that the kernel preempts in its path
 walk from before the `chmod` until after the next change, as the same race on ext4 does. No test can hold a thread there.
 
-A user who has the object open can see or change its attributes through that descriptor, so its requests are not checked.
+A user who has the object open can see or change its attributes through that descriptor, so its requests are not checked. Nor are
+those of a caller that may have inherited a descriptor; see bug 581. If it has not, its `stat` still passes the ancestor.
+`test_a_hidden_stat_of_a_file_of_its_parent_shows_no_later_size` is an expected failure.

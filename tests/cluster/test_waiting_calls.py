@@ -22,6 +22,7 @@ from posix_support import (
 pytestmark = needs_root
 
 LEASE_SECONDS = 4
+PARENT_FILE_CASE = "hidden_stat_of_file_of_parent"
 # The command prefix of each daemon that cannot inspect its callers.
 HIDDEN_DAEMONS = {
     "untraceable": ["setpriv", "--bounding-set=-sys_ptrace"],
@@ -117,6 +118,7 @@ CASES = {
     ),
     "hidden_stat_of_known_name": make_hidden_case(),
     "hidden_stat_of_open_file": make_hidden_case(opener_prefix=()),
+    PARENT_FILE_CASE: make_hidden_case(),
     "hidden_fstat": make_hidden_case(
         "request_size(descriptor_path)", "7", opener_prefix=tuple(make_user_command())
     ),
@@ -247,6 +249,10 @@ def outputs(tmp_path_factory):
         ]
         for name, case in CASES.items():
             run_shell_command(cluster.mounts[0] / name, case.setup)
+        with open(mounts["untraceable"] / PARENT_FILE_CASE / "a/b/c/file") as file:
+            stack.enter_context(
+                subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[file.fileno()])
+            )
         callers = {
             name: start_caller(
                 stack, mounts.get(case.hidden_daemon, cluster.mounts[1]) / name, case
@@ -288,6 +294,14 @@ def outputs(tmp_path_factory):
         return {name: callers[name].communicate(timeout=TIMEOUT_SECONDS)[0] for name in CASES}
 
 
-@pytest.mark.parametrize("name", CASES)
+@pytest.mark.parametrize("name", [name for name in CASES if name != PARENT_FILE_CASE])
 def test_a_waiting_call_follows_the_change(outputs, name):
     assert outputs[name].strip() == CASES[name].expected
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=False, reason="bug 33: a race")
+def test_a_hidden_stat_of_a_file_of_its_parent_shows_no_later_size(outputs):
+    output = outputs[PARENT_FILE_CASE].strip()
+    if output == "7":
+        pytest.fail("statx returned the size from after the chmod")
+    assert output == CASES[PARENT_FILE_CASE].expected

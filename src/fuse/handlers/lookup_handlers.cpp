@@ -165,7 +165,7 @@ void handle_opendir(fuse_req_t handle, fuse_ino_t directory_id, fuse_file_info* 
         }
         const fuse_file_info info{.fh = adapter.get_listing_offsets().open_handle()};
         adapter.get_coherence().get_inodes().open_directory(directory_id);
-        adapter.get_handle_owners().add_handle(directory_id, info.fh, request.caller.get_user_id());
+        adapter.get_handle_owners().add_handle(directory_id, info.fh, request.caller);
         fuse_reply_open(request.handle, &info);
         return {};
       });

@@ -54,7 +54,7 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* raw_inf
         RETURN_IF_ERROR(
             adapter.get_coherence().prepare_open(request, operation, inode_id, info.flags));
         adapter.open_file(request.handle, inode_id, info);
-        adapter.get_handle_owners().add_handle(inode_id, info.fh, request.caller.get_user_id());
+        adapter.get_handle_owners().add_handle(inode_id, info.fh, request.caller);
         fuse_reply_open(request.handle, &info);
         return {};
       });
@@ -119,7 +119,7 @@ Result<void> create_file(FuseRequest& request, client::Operation& operation,
   fuse_file_info info = arguments.info;
   adapter.open_file(request.handle, file->inode_id, info);
   adapter.record_change(file->inode_id);
-  adapter.get_handle_owners().add_handle(file->inode_id, info.fh, request.caller.get_user_id());
+  adapter.get_handle_owners().add_handle(file->inode_id, info.fh, request.caller);
   fuse_reply_create(request.handle, &entry, &info);
   return {};
 }

@@ -119,6 +119,22 @@ bool was_searchable_during_wait(const FuseRequest& request, const PassedAncestor
       });
 }
 
+// Whether the caller's user has opened the handle, or the caller may have inherited it.
+bool may_use_handle(const FuseRequest& request, const HandleOwner& owner) {
+  if (owner.user_id == request.caller.get_user_id()) {
+    return true;
+  }
+  const std::optional<ThreadStatus> opener = read_thread_status(owner.thread_id);
+  std::optional<ThreadStatus> ancestor = read_thread_status(request.thread_id);
+  if (!opener || !ancestor) {
+    return owner.user_id == 0;
+  }
+  while (ancestor && ancestor->process_id != opener->process_id) {
+    ancestor = read_thread_status(ancestor->parent_process_id);
+  }
+  return ancestor.has_value();
+}
+
 // Whether the kernel restarts the call of a request for `inode_id`.
 Result<bool> is_restartable(FuseRequest& request, InodeId inode_id,
                             const std::vector<PassedAncestor>& ancestors) {
@@ -134,13 +150,13 @@ Result<bool> is_restartable(FuseRequest& request, InodeId inode_id,
   Coherence& coherence = get_coherence(request);
   ASSIGN_OR_RETURN(const SystemCall call, coherence.read_system_call(request));
   if (call.kind == SystemCallKind::kUnknown) {
-    // With a descriptor, that user needs no path for this request. It may still come from an
-    // inherited one, so the restart needs a race.
+    // With a descriptor, the caller needs no path for this request. It may still have received one
+    // from another user, so the restart needs a race.
     return std::ranges::any_of(ancestors,
                                std::bind_front(has_waited_during_recall, std::cref(request))) &&
            !get_adapter(request.handle)
                 .get_handle_owners()
-                .has_handle(inode_id, request.caller.get_user_id());
+                .has_handle(inode_id, std::bind_front(may_use_handle, std::cref(request)));
   }
   if (call.is_stat) {  // An fstat can have the number of a stat.
     ASSIGN_OR_RETURN(const std::vector<std::string> paths, coherence.read_paths(request, call));
