@@ -30,6 +30,17 @@ constexpr uint8_t kRefreshImpossible = UINT8_MAX;
 constexpr uint8_t kMaxFailedShrinkCount = 10;
 constexpr Duration kPathTimeout = std::chrono::seconds(1);
 
+Result<void> check_unrefreshed_fill(const Request& request, const client::InodeView& view) {
+  // The kernel would pad the reply with zeros up to its own size.
+  if (request.ignored_refresh_count != kRefreshImpossible &&
+      request.range.end > view.get_size_bytes()) {
+    PROBE("fuse.fill_at_ignored_size");
+    return make_error(std::errc::io_error, "the kernel ignores the size of inode_id={}",
+                      view.inode_id);
+  }
+  return {};
+}
+
 }  // namespace
 
 // Without root, a refresh needs a descriptor. Opening the path can wait for the lock of a
@@ -123,14 +134,7 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
     }
   }
   if (is_fill && request.ignored_refresh_count >= kMaxIgnoredRefreshCount) {
-    // The kernel would pad the reply with zeros up to its own size.
-    if (request.ignored_refresh_count != kRefreshImpossible &&
-        request.range.end > view.get_size_bytes()) {
-      PROBE("fuse.fill_at_ignored_size");
-      return make_error(std::errc::io_error, "the kernel ignores the size of inode_id={}",
-                        inode_id);
-    }
-    return {};
+    return check_unrefreshed_fill(request, view);
   }
   Activity* activity = find_activity(inode_id);
   if (request.ignored_refresh_count == kRefreshImpossible) {
