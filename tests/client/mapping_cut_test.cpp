@@ -99,7 +99,7 @@ TEST_F(MappingCut, ALostWriteBackLeavesNoRejectedSession) {
 }
 
 TEST(SavedMutations, AWriteBackIsSavedWithoutACaller) {
-  SimulatedCluster cluster({});
+  SimulatedCluster cluster;
   TestClient& mapper = add_writer(
       cluster, "/d",
       {.client = {.saves_each_mutation = true, .fold_duration = 1h, .epoch_duration = 1h}});
