@@ -42,6 +42,13 @@ has changed the size. stdio does not repeat it.
 Direct `O_RDWR` descriptors removed the cached write and that `EINTR`, and were undone; see [bug
 11](bug-011-direct-read-into-mapping.md).
 
+Three ways without `EINTR` were rejected by the kernel's source, and not built. `fuse_dev_do_write` refuses
+`ERESTARTSYS`, so no reply restarts the call. Keeping the pages absent fails for a whole page, which
+`fuse_fill_write_pages` makes valid before its request, and no request precedes a fault or `sendfile` of a
+valid page. Failing the fill on which the append sleeps would replace the error with `SIGBUS` in another
+process. A fix would have to order such an append before the other mount's, which needs a new step of the
+protocol.
+
 ## What remains
 
 That `EINTR`. For an untraceable caller, a load, a `sendfile` and rarely a `read` can return the record at

@@ -16,3 +16,11 @@ size, because its request equals that of an append.
 ## Failed attempts
 
 Accepting a write that overwrites only zeros lost saved records (bugs 522 and 525), and was undone.
+
+Accepting it inside a listed hole was not built: holes have whole blocks of 64 KiB, and the write starts in
+the last written one. An exact rule needs the ranges that other mounts have written or appended since that
+size, which no record keeps.
+
+## Cost
+
+The write has no effect, and its repetition succeeds unless the size changes again.

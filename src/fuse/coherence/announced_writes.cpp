@@ -291,6 +291,11 @@ void Coherence::record_raised_size(InodeId inode_id) {
   if (inode == nullptr || inode->mappable_count == 0 || inode->former_size_filter == 0) {
     return;
   }
+  // The lock has been free since an update raised the kernel's size to this one.
+  if (inode->outdated_sizes.end == 0 && !inode->has_shrunk &&
+      inode->former_size_filter != UINT64_MAX) {
+    return;
+  }
   AppendState& state = append_states_[inode_id];
   state.raise_sequence = ++last_sequence_;
   state.informed_thread_ids.clear();
