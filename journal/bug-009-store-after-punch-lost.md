@@ -44,7 +44,11 @@ The first version gave zeros to a partial page, and lost 3 stores in 6 rounds th
 blocking fill was not built: by the kernel's source, the fault can retake the page lock first and then
 raises `SIGBUS`.
 
+Refusing a partial page too raised `SIGBUS` for a store outside the range, in the script of bug 572.
+
 ## What remains
+
+A partial page with unknown content is not refused, so a store to its zeroed part can be lost.
 
 The store is lost if the punching thread is outside the daemon's PID namespace. Only the inode's lock shows
 that call, and a later direct write holds it without a request, so the previous content could follow a

@@ -389,12 +389,13 @@ def test_mapping_matches_the_file_after_a_write_was_killed_without_a_request(
 
 
 STORE_AFTER_LOAD_OF_ZERO = """
-import mmap, os, resource
+import mmap, os, resource, time
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 mapping = mmap.mmap(1, 0)
 os.write(2, b"r")
 os.read(0, 1)
 mapping[-1] = mapping[-1] + 1
+time.sleep(0.5)
 mapping.flush()
 """
 

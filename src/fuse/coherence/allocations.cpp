@@ -155,7 +155,10 @@ Result<bool> Coherence::is_punch_blocked(Request& request, const Resize& resize)
 // first page before its last, and then removes the others.
 Result<void> Coherence::follow_other_fills(Request& request, const Resize& resize) {
   const ByteRange& range = resize.punch->range;
-  if (has_held_request(request.file_id, [&](const Request& other) {
+  // In these cases admit_fill delays the other fills, possibly until `request` is answered.
+  const bool are_fills_delayed = activities_.at(request.file_id).erased_page ||
+                                 is_draining(request.file_id, Drain::Phase::kPages);
+  if (!are_fills_delayed && has_held_request(request.file_id, [&](const Request& other) {
         const bool is_first_page = other.range.begin < range.begin &&
                                    other.range.end - other.range.begin <= options_.page_bytes;
         return &other != &request && other.kind == RequestKind::kPageFill && !is_first_page &&
@@ -204,9 +207,11 @@ Result<void> Coherence::fill_during_punch(Request& fill, std::string& data) {
                       inode_id);
   }
   if (!part) {
+    // The access to a partial page may lie outside the range.
     fill.may_lose_stores =
+        !is_partial &&
         find_data_offset(punch.previous_status, fill.range.begin).value_or(UINT64_MAX) <
-        fill.range.end;
+            fill.range.end;
     return {};
   }
   PROBE("fuse.fill_precedes_punch");

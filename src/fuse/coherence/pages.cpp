@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <chrono>
+#include <functional>
 #include <utility>
 
 #include "base/probe.h"
@@ -196,9 +197,15 @@ void Coherence::probe_page_job(InodeId inode_id) {
 // behind which the kernel queues them.
 void Coherence::finish_page_job(InodeId inode_id) {
   Activity& activity = activities_.at(inode_id);
-  if (!activity.is_job_complete ||
-      (reserved_ids_.contains(inode_id) &&
-       std::ranges::any_of(activity.held_requests, &Request::delays_write_back))) {
+  // A write-back of another page can be waiting for this job; see follow_other_fills.
+  const auto is_awaited = [&](const RequestPointer& request) {
+    return request->delays_write_back() &&
+           (request->punched_parts.empty() ||
+            std::ranges::any_of(activity.job_ranges,
+                                std::bind_front(are_overlapping, request->range)));
+  };
+  if (!activity.is_job_complete || (reserved_ids_.contains(inode_id) &&
+                                    std::ranges::any_of(activity.held_requests, is_awaited))) {
     return;
   }
   if (const KernelInode* inode = inodes_.find_inode(inode_id); inode && inode->may_be_mapped) {
