@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
 #include "fuse/process/thread_status.h"
+#include "fuse/transport/thread_state.h"
 #include "model/limits.h"
 
 namespace epochfs::fuse {
@@ -18,6 +19,8 @@ constexpr uint64_t kMaxErasedBytes = 4 * kMiB;
 // Another client's writes can discard each download, so a punch then keeps only this many ranges.
 constexpr uint8_t kMaxDownloadCount = 4;
 constexpr size_t kMaxFilledRangeCount = 256;
+// After a failed read-ahead, each thread that precedes the punch can lock its page for a new fill.
+constexpr uint32_t kMaxFillCountPerSleep = 16;
 
 std::optional<ByteRange> intersect_ranges(const ByteRange& first, const ByteRange& second) {
   const ByteRange range{std::max(first.begin, second.begin), std::min(first.end, second.end)};
@@ -155,6 +158,12 @@ Result<bool> Coherence::is_punch_blocked(Request& request, const Resize& resize)
 // first page before its last, and then removes the others.
 Result<void> Coherence::follow_other_fills(Request& request, const Resize& resize) {
   const ByteRange& range = resize.punch->range;
+  if (const std::optional<Duration> cpu_time = read_thread_cpu_time(resize.thread_id);
+      cpu_time != request.punch_sleep.cpu_time) {
+    request.punch_sleep = {cpu_time};
+    request.idle_poll_count = 0;
+    request.blocks_resize = false;
+  }
   // In these cases admit_fill delays the other fills, possibly until `request` is answered.
   const bool are_fills_delayed = activities_.at(request.file_id).erased_page ||
                                  is_draining(request.file_id, Drain::Phase::kPages);
@@ -162,6 +171,7 @@ Result<void> Coherence::follow_other_fills(Request& request, const Resize& resiz
         const bool is_first_page = other.range.begin < range.begin &&
                                    other.range.end - other.range.begin <= options_.page_bytes;
         return &other != &request && other.kind == RequestKind::kPageFill && !is_first_page &&
+               other.arrival_sequence <= request.punch_sleep.last_fill_sequence &&
                intersect_ranges(other.range, range);
       })) {
     request.idle_poll_count = 0;
@@ -199,8 +209,14 @@ Result<void> Coherence::fill_during_punch(Request& fill, std::string& data) {
     RETURN_IF_ERROR(follow_other_fills(fill, *resize));
   }
   for (const RequestPointer& other : activities_.at(inode_id).held_requests) {
-    other->idle_poll_count = 0;  // The punch may proceed.
-    other->blocks_resize = false;
+    PunchSleep& sleep = other->punch_sleep;
+    if (sleep.cpu_time && ++sleep.answered_fill_count == kMaxFillCountPerSleep) {
+      sleep.last_fill_sequence = last_sequence_;
+    }
+    if (fill.arrival_sequence <= sleep.last_fill_sequence) {
+      other->idle_poll_count = 0;  // The punch may proceed.
+      other->blocks_resize = false;
+    }
   }
   if (is_read_ahead) {
     return make_error(std::errc::interrupted, "a read-ahead of inode_id={} blocks a hole punch",

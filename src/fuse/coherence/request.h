@@ -53,6 +53,13 @@ struct Revalidation {
   std::optional<TimePoint> move_deadline;
 };
 
+// One uninterrupted sleep of a hole punch, as a request for its partial page has observed it.
+struct PunchSleep {
+  std::optional<Duration> cpu_time;  // Of its thread.
+  uint32_t answered_fill_count = 0;
+  uint64_t last_fill_sequence = UINT64_MAX;  // It sleeps on no fill that has arrived after this.
+};
+
 // What Coherence knows about one kernel request. It must be owned by a shared_ptr.
 struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   [[nodiscard]] bool delays_write_back() const {
@@ -82,6 +89,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   std::vector<InodeId> misapplied_inode_ids;
   InodeId renamed_inode_id = 0;  // Of a rename whose source dentry is current.
   std::vector<PunchedPart> punched_parts;
+  PunchSleep punch_sleep;
   uint64_t scanned_raise_sequence = 0;
   std::vector<pid_t> killed_thread_ids;  // After that raise_size; see follow_killed_write.
   std::map<pid_t, std::optional<SystemCall>> inspected_calls;  // See Coherence::inspect_thread.
