@@ -20,9 +20,6 @@ before the reply.
 If the buffer maps a file of another mount, the daemon copies the data into the reader's memory until a
 read of that memory shows it.
 
-An asynchronous read fails with `EIO` if a submission for its range names a mapping of a file whose pages were
-dropped meanwhile.
-
 ## Tests
 
 `tests/reproducers/programs/known_direct_read_into_mapping_lost.py` passed in 1 of 1 runs. A
@@ -31,13 +28,9 @@ now.
 
 Its case with another mount failed before that copy existed.
 
-`test_asynchronous_read_into_dropped_pages_fails_once` uses `io_submit`. io_uring has no such test.
-
 ## Cost
 
 Each direct read inspects its caller on another thread.
-
-A completed entry of a submission queue can cause a needless `EIO`, but only beside a drop of its pages.
 
 ## Failed attempts
 
@@ -47,10 +40,11 @@ daemon stored data in unrelated files (bugs 376 and 384) or refused right reads 
 Making `O_RDWR` descriptors of traceable openers direct. It fixed bugs 25 and 66 for them, but exposed
 their reads to this bug (bugs 378 and 383), and caused bugs 385 and 387. Both changes were undone.
 
+Failing an asynchronous read with `EIO` only if a submission names a mapping whose pages were dropped
+meanwhile. Completed entries still refused right reads (bug 577), so that was undone too.
+
 ## What remains
 
-A source on another type of file system, an untraceable caller, a buffer that was registered earlier, and an
-asynchronous read into a mapping of another mount. No request names their buffer, and
-`invalidate_complete_folio2` removes a page whatever its reference count. Failing each untraceable direct read
-beside any drop would refuse mostly right reads. An expected failure in
-`tests/cluster/test_page_cache_races.py` shows that caller.
+A source on another type of file system, an asynchronous read, and an untraceable caller. No request names
+their buffer, and `invalidate_complete_folio2` removes a page whatever its reference count. Expected
+failures in `tests/cluster/test_page_cache_races.py` show the last two.

@@ -289,32 +289,28 @@ def check_read_into_dropped_pages(cluster, source_directory, directories, read_d
     assert (directories[1] / "target").read_bytes() == b".." + data
 
 
-@needs_x86_64
-def test_asynchronous_read_into_dropped_pages_fails_once(shared_cluster, directories):
-    def read_twice(descriptor, buffer):
-        try:
-            read_by_submission(descriptor, buffer)
-        except OSError as error:  # A kept traceback would keep the mapping exported.
-            error_numbers.append(error.errno)
-            read_by_submission(descriptor, buffer)
-
-    error_numbers = []
-    check_read_into_dropped_pages(shared_cluster, directories[0], directories, read_twice)
-    assert error_numbers == [errno.EIO]
+fails_asynchronously = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="bug 11: the read is asynchronous"
+)
 
 
-@pytest.mark.parametrize("has_other_mount", [False, True])
+@pytest.mark.parametrize(
+    ("read_data", "has_other_mount"),
+    [
+        (read_by_vectors, False),
+        (read_by_vectors, True),
+        pytest.param(read_by_submission, False, marks=[needs_x86_64, fails_asynchronously]),
+    ],
+)
 def test_direct_read_into_a_mapping_survives_the_drop_of_its_pages(
-    shared_cluster, directories, tmp_path, has_other_mount
+    shared_cluster, directories, tmp_path, read_data, has_other_mount
 ):
     with ExitStack() as stack:
         source_directory = directories[0]
         if has_other_mount:
             option = f"subdir={directories[0].name}"
             source_directory = stack.enter_context(add_mount(shared_cluster, tmp_path, option))
-        check_read_into_dropped_pages(
-            shared_cluster, source_directory, directories, read_by_vectors
-        )
+        check_read_into_dropped_pages(shared_cluster, source_directory, directories, read_data)
 
 
 @needs_root

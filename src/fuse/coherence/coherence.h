@@ -228,8 +228,6 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool take_refusal(InodeId inode_id, pid_t thread_id);
   // Applies `data` like a store to `request.range` of a mapping of `request.file_id`.
   Result<void> store_data(Request& request, client::Operation& operation, std::string_view data);
-  // Whether the daemon may have dropped a mapped page of the file since a request with `sequence`.
-  [[nodiscard]] bool has_dropped_pages(InodeId inode_id, uint64_t sequence);
   // Postpones `request` until its thread is asleep or has returned from its call.
   Result<void> follow_caller(Request& request) {
     return follow_threads(request, {request.thread_id});
@@ -744,8 +742,6 @@ class Coherence final : public client::UpperCache {
   std::multimap<InodeId, ByteRange> unzeroed_ranges_;  // See fill_during_punch.
   // The latest fills of each mappable file, newest first.
   absl::flat_hash_map<InodeId, std::vector<ByteRange>> filled_ranges_;
-  // When the last page job of each mappable file has ended.
-  absl::flat_hash_map<InodeId, uint64_t> page_drop_sequences_;
   absl::btree_multiset<InodeId> moving_directory_ids_;
   std::vector<Task> move_callbacks_;  // Run when the next of those has moved.
   uint64_t moving_lookup_count_ = 0;  // LOOKUP replies that named one of those.

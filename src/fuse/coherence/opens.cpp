@@ -138,7 +138,6 @@ void Coherence::close_file(InodeId inode_id, const OpenMode& mode) {
     inode->has_refused_pages = false;
     inode->may_be_mapped = false;
     filled_ranges_.erase(inode_id);
-    page_drop_sequences_.erase(inode_id);
     recent_fills_.erase(inode_id);
     append_states_.erase(inode_id);
     end_announced_write(inode_id);

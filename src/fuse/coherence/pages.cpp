@@ -208,9 +208,6 @@ void Coherence::finish_page_job(InodeId inode_id) {
                                     std::ranges::any_of(activity.held_requests, is_awaited))) {
     return;
   }
-  if (const KernelInode* inode = inodes_.find_inode(inode_id); inode && inode->may_be_mapped) {
-    page_drop_sequences_[inode_id] = last_sequence_;
-  }
   activity.job_id = 0;
   activity.is_job_complete = false;
   activity.job_ranges.clear();
@@ -225,13 +222,6 @@ void Coherence::finish_page_job(InodeId inode_id) {
   } else {
     start_page_job(inode_id);
   }
-}
-
-bool Coherence::has_dropped_pages(InodeId inode_id, uint64_t sequence) {
-  const Activity* activity = find_activity(inode_id);
-  const auto drop = page_drop_sequences_.find(inode_id);
-  return (activity != nullptr && activity->job_id != 0) ||
-         (drop != page_drop_sequences_.end() && drop->second >= sequence);
 }
 
 void Coherence::run_after_write_back(const KeyRange& range, Task task) {

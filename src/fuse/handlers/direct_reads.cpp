@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <memory>
-#include <set>
 #include <utility>
 #include <vector>
 
@@ -21,12 +20,10 @@ struct DirectRead {
   InodeId source_id = 0;
   uint64_t offset = 0;
   std::string data;
-  uint64_t arrival_sequence = 0;
   bool is_inspected = false;
   bool is_caller_running = false;
   std::vector<MappedBuffer> buffers;  // Those on this mount that have yet to receive their data.
   Result<void> copy_result;
-  std::set<InodeId> target_ids;  // See find_submitted_targets.
 };
 
 using DirectReadPointer = std::shared_ptr<DirectRead>;
@@ -63,10 +60,9 @@ void store_next_buffer(fuse_req_t handle, const DirectReadPointer& read) {
 
 // Runs outside the lock of the handlers. Also fills the buffers that belong to other mounts.
 void inspect_reader(const DirectReadPointer& read, pid_t thread_id, dev_t device_number) {
-  const ByteRange range{read->offset, read->offset + read->data.size()};
-  const auto buffers = find_mapped_buffers(thread_id, device_number, read->source_id, range);
+  const auto buffers = find_mapped_buffers(thread_id, device_number, read->source_id,
+                                           {read->offset, read->offset + read->data.size()});
   read->is_caller_running = !buffers;
-  read->target_ids = find_submitted_targets(thread_id, device_number, range);
   for (const MappedBuffer& buffer : buffers.value_or(std::vector<MappedBuffer>())) {
     if (buffer.device_number == device_number) {
       read->buffers.push_back(buffer);
@@ -89,14 +85,6 @@ Result<void> find_buffers(const DirectReadPointer& read, FuseRequest& request,
     return adapter.get_coherence().follow_caller(request);
   }
   RETURN_IF_ERROR(read->copy_result);
-  // No submission is known to be the current one, so the daemon cannot store the data itself.
-  for (const InodeId target_id : read->target_ids) {
-    if (adapter.get_coherence().has_dropped_pages(target_id, read->arrival_sequence)) {
-      PROBE("fuse.read_into_dropped_pages_refused");
-      return make_error(std::errc::io_error,
-                        "the buffer of the read may be a dropped page of inode_id={}", target_id);
-    }
-  }
   store_next_buffer(request.handle, read);
   return {};
 }
@@ -108,10 +96,10 @@ void reply_to_direct_read(const FuseRequest& request, std::string data) {
     fuse_reply_buf(request.handle, data.data(), data.size());
     return;
   }
-  start_step(request.handle,
-             std::bind_front(find_buffers, std::make_shared<DirectRead>(DirectRead{
-                                               request.file_id, request.range.begin,
-                                               std::move(data), request.arrival_sequence})));
+  start_step(
+      request.handle,
+      std::bind_front(find_buffers, std::make_shared<DirectRead>(DirectRead{
+                                        request.file_id, request.range.begin, std::move(data)})));
 }
 
 }  // namespace epochfs::fuse

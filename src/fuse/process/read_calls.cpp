@@ -10,12 +10,9 @@
 #include <array>
 #include <optional>
 #include <string>
-#include <utility>
 
 #include "fuse/process/call_registers.h"
 #include "fuse/process/process_memory.h"
-#include "fuse/process/submissions.h"
-#include "fuse/process/write_calls.h"
 #include "system/mount_table.h"
 #include "system/thread_files.h"
 
@@ -119,38 +116,6 @@ std::optional<std::vector<MappedBuffer>> find_mapped_buffers(pid_t thread_id, de
     offset += buffer.end - buffer.begin;
   }
   return parts;
-}
-
-std::set<InodeId> find_submitted_targets(pid_t thread_id, dev_t device_number,
-                                         const ByteRange& range) {
-  std::set<InodeId> inode_ids;
-  if (parse_write_position(read_call_text(thread_id), /*has_append_flag=*/false) !=
-      WritePosition::kAsynchronous) {
-    return inode_ids;
-  }
-  std::vector<MemoryMapping> mappings = list_shared_writable_mappings(thread_id, {0, UINT64_MAX});
-  std::erase_if(mappings, [&](const MemoryMapping& mapping) {
-    return mapping.device_number != device_number;
-  });
-  if (mappings.empty()) {
-    return inode_ids;
-  }
-  for (const Submission& read : list_submissions(thread_id, TransferKind::kRead)) {
-    uint64_t offset = read.offset;
-    for (const ByteRange& buffer :
-         list_buffers(thread_id, read.address, read.count, read.is_vectored)) {
-      const uint64_t first_offset = std::exchange(offset, offset + (buffer.end - buffer.begin));
-      if (read.offset != UINT64_MAX && (range.end <= first_offset || offset <= range.begin)) {
-        continue;
-      }
-      for (const MemoryMapping& mapping : mappings) {
-        if (mapping.addresses.begin < buffer.end && buffer.begin < mapping.addresses.end) {
-          inode_ids.insert(mapping.inode_number);
-        }
-      }
-    }
-  }
-  return inode_ids;
 }
 
 // The copy pins each page too, so only a later read shows whether the file has kept it.

@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <set>
 #include <string_view>
 #include <vector>
 
@@ -34,11 +33,6 @@ struct MappedBuffer {
                                                                            dev_t device_number,
                                                                            InodeId source_id,
                                                                            const ByteRange& range);
-
-// Returns the files on the mount `device_number` whose mappings may receive `range` of an
-// asynchronous read by the thread. Completed reads and those of other files can add to the result.
-[[nodiscard]] std::set<InodeId> find_submitted_targets(pid_t thread_id, dev_t device_number,
-                                                       const ByteRange& range);
 
 // Copies `data` to a mapping of the thread, until the file's current pages have it.
 Result<void> copy_to_mapping(pid_t thread_id, uint64_t address, std::string_view data);

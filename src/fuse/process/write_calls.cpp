@@ -1,5 +1,7 @@
 #include "fuse/process/write_calls.h"
 
+#include <linux/aio_abi.h>
+#include <linux/io_uring.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -7,19 +9,76 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <iterator>
 #include <string>
+#include <vector>
 
 #include "base/units.h"
 #include "fuse/process/call_registers.h"
 #include "fuse/process/process_memory.h"
-#include "fuse/process/submissions.h"
 
 namespace epochfs::fuse {
 namespace {
 
 // These bound the work and the memory for one WRITE.
+constexpr uint64_t kMaxSubmissionCount = 65536;
 constexpr uint64_t kMaxSubmissionBytes = 8 * kMiB;
 constexpr uint64_t kMaxComparedBytes = 256 * kMiB;
+
+struct Submission {
+  bool is_append = false;
+  bool is_vectored = false;
+  uint64_t offset = 0;  // UINT64_MAX for that of the descriptor.
+  uint64_t address = 0;
+  uint64_t count = 0;
+};
+
+std::vector<Submission> list_aio_writes(pid_t thread_id, const CallArguments& arguments) {
+  std::vector<Submission> writes;
+  for (const uint64_t address :
+       read_array<uint64_t>(thread_id, arguments[2], std::min(arguments[1], kMaxSubmissionCount))) {
+    for (const iocb& entry : read_array<iocb>(thread_id, address, 1)) {
+      const bool is_vectored = entry.aio_lio_opcode == IOCB_CMD_PWRITEV;
+      if (is_vectored || entry.aio_lio_opcode == IOCB_CMD_PWRITE) {
+        writes.push_back({(entry.aio_rw_flags & RWF_APPEND) != 0, is_vectored,
+                          static_cast<uint64_t>(entry.aio_offset), entry.aio_buf,
+                          entry.aio_nbytes});
+      }
+    }
+  }
+  return writes;
+}
+
+// The submission queues are readable from Linux 6.10 on.
+std::vector<Submission> list_io_uring_writes(pid_t thread_id) {
+  std::vector<Submission> writes;
+  for (const MemoryMapping& mapping : list_mappings(thread_id)) {
+    if (mapping.path != "anon_inode:[io_uring]" || mapping.file_offset != IORING_OFF_SQES) {
+      continue;
+    }
+    const uint64_t count =
+        std::min((mapping.addresses.end - mapping.addresses.begin) / sizeof(io_uring_sqe),
+                 kMaxSubmissionCount - writes.size());
+    for (const io_uring_sqe& entry :
+         read_array<io_uring_sqe>(thread_id, mapping.addresses.begin, count)) {
+      const bool is_vectored = entry.opcode == IORING_OP_WRITEV;
+      if (is_vectored || entry.opcode == IORING_OP_WRITE || entry.opcode == IORING_OP_WRITE_FIXED) {
+        writes.push_back(
+            {(entry.rw_flags & RWF_APPEND) != 0, is_vectored, entry.off, entry.addr, entry.len});
+      }
+    }
+  }
+  return writes;
+}
+
+std::vector<Submission> list_submitted_writes(pid_t thread_id) {
+  std::vector<Submission> writes = list_io_uring_writes(thread_id);
+  if (const auto call = parse_call_registers(read_call_text(thread_id));
+      call && call->number == SYS_io_submit) {
+    std::ranges::copy(list_aio_writes(thread_id, call->arguments), std::back_inserter(writes));
+  }
+  return writes;
+}
 
 }  // namespace
 
@@ -54,7 +113,7 @@ bool has_offset_argument(std::string_view text) {
 std::optional<bool> is_submitted_append(pid_t thread_id, uint64_t offset, std::string_view data) {
   std::optional<bool> is_append;
   uint64_t compared_bytes = 0;
-  for (const Submission& write : list_submissions(thread_id, TransferKind::kWrite)) {
+  for (const Submission& write : list_submitted_writes(thread_id)) {
     if (!write.is_append && write.offset != UINT64_MAX &&
         offset - write.offset >= (write.is_vectored ? kMaxSubmissionBytes : write.count)) {
       continue;
@@ -80,8 +139,7 @@ std::optional<bool> is_submitted_append(pid_t thread_id, uint64_t offset, std::s
 }
 
 bool has_submitted_append(pid_t thread_id) {
-  return std::ranges::any_of(list_submissions(thread_id, TransferKind::kWrite),
-                             &Submission::is_append);
+  return std::ranges::any_of(list_submitted_writes(thread_id), &Submission::is_append);
 }
 
 void load_write_buffer(pid_t thread_id, std::string_view registers) {
