@@ -1,6 +1,6 @@
 # Bug 533: a store after a punch of uncached blocks is lost
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -14,7 +14,7 @@ After five downloads, the punch kept the content of no block, not even of the mo
 
 ## Fix
 
-It then keeps the most recently used ranges. An access to an older one gets the error of bug 9.
+It then keeps the most recently used ranges. A store to an older one is a case of bug 9.
 
 ## Tests
 

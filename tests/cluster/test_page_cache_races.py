@@ -18,7 +18,6 @@ from pathlib import Path
 import pytest
 from harness import TIMEOUT_SECONDS, is_daemon_stopped, wait_until
 from posix_support import add_mount, expect_errno, get_mount_status, needs_root
-from test_callers import mount_in_pid_namespace
 
 PAGE_BYTES = mmap.PAGESIZE
 LIBC = ctypes.CDLL(None, use_errno=True)
@@ -77,13 +76,6 @@ def untracing_directory(shared_cluster, directories, tmp_path):
     prefix = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"]
     with add_mount(shared_cluster, tmp_path, f"subdir={directories[0].name}", prefix) as mount:
         yield mount
-
-
-@pytest.fixture
-def namespaced_directory(shared_cluster, directories, tmp_path):
-    """The same directory on a mount whose daemon has its own PID namespace."""
-    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount") as mount:
-        yield mount / directories[0].name
 
 
 def run_at_outdated_size(directory, remote_directory, function, flags=os.O_WRONLY):
@@ -385,8 +377,7 @@ def test_mapping_matches_the_file_after_a_write_was_killed_without_a_request(
 
 
 STORE_AFTER_LOAD_OF_ZERO = """
-import mmap, os, resource, time
-resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+import mmap, os, time
 mapping = mmap.mmap(1, 0)
 os.write(2, b"r")
 os.read(0, 1)
@@ -396,18 +387,9 @@ mapping.flush()
 """
 
 
-fails_with_a_hidden_punch = pytest.mark.xfail(
-    raises=AssertionError, reason="bug 9: the punch is in another PID namespace"
-)
-
-
 @needs_root
-@pytest.mark.parametrize("is_hidden", [False, pytest.param(True, marks=fails_with_a_hidden_punch)])
-def test_store_to_an_unread_page_during_its_zeroing_is_kept_or_refused(
-    request, shared_cluster, directories, is_hidden
-):
-    if is_hidden:
-        directories = request.getfixturevalue("namespaced_directory"), directories[1]
+@pytest.mark.xfail(raises=AssertionError, reason="bug 9: the page was not read recently")
+def test_store_to_an_unread_page_during_its_zeroing_is_kept(shared_cluster, directories):
     size_bytes = 2 << 20
     (directories[0] / "file").write_bytes(b"." * size_bytes)
     command = [sys.executable, "-Ic", STORE_AFTER_LOAD_OF_ZERO]
@@ -440,7 +422,7 @@ def test_store_to_an_unread_page_during_its_zeroing_is_kept_or_refused(
         assert zeroing.result() == 0
         exit_code = storer.wait(TIMEOUT_SECONDS)
         last_byte = os.pread(watcher.fileno(), 1, size_bytes - 1)
-        assert (exit_code, last_byte) in [(0, b"\1"), (-signal.SIGBUS, b"\0")]
+        assert (exit_code, last_byte) == (0, b"\1")
 
 
 fails_with_a_hidden_buffer = pytest.mark.xfail(

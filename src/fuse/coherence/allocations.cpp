@@ -8,7 +8,6 @@
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
-#include "fuse/process/thread_status.h"
 #include "fuse/transport/thread_state.h"
 #include "model/limits.h"
 
@@ -100,8 +99,7 @@ Result<std::shared_ptr<const Coherence::Punch>> Coherence::prepare_punch(
         operation.read_data(inode_id, first_part.begin, first_part.end - first_part.begin));
     used_ranges.insert(used_ranges.begin(), first_part);
   }
-  ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
-  Punch punch{.range = range, .previous_status = *view.status};
+  Punch punch{range};
   for (const ByteRange& used : used_ranges) {
     for (uint64_t offset = used.begin / kBlockBytes * kBlockBytes;
          offset < used.end && punch.erased_parts.size() * kBlockBytes < kMaxErasedBytes;
@@ -139,19 +137,11 @@ Result<bool> Coherence::is_punch_blocked(Request& request, const Resize& resize)
   if (!std::exchange(request.follows_punch, true) || call.kind == SystemCallKind::kRunning) {
     return poll_request(request);
   }
-  // A read-ahead of that thread can also precede its punch, but then arrives before the FALLOCATE.
-  const bool is_in_later_call = has_held_request(request.file_id, [&](const Request& other) {
-    return other.thread_id == resize.thread_id && other.arrival_sequence > resize.sequence;
-  });
   // The next fallocate of that thread can sleep on a page too, but only until its write-back.
-  const bool may_punch_pages =
-      call.may_punch_pages ||
-      (call.kind == SystemCallKind::kUnknown && !is_in_later_call &&
-       read_thread_status(resize.thread_id).value_or(ThreadStatus{}).is_uninterruptible);
-  if (may_punch_pages) {
+  if (call.may_punch_pages) {
     RETURN_IF_ERROR(follow_resize(request, request.file_id, resize));
   }
-  return call.is_punching_pages || may_punch_pages;
+  return call.is_punching_pages || call.may_punch_pages;
 }
 
 // Succeeds once a blocked punch cannot have passed the partial page of `request`. It zeroes its
@@ -187,7 +177,6 @@ Result<void> Coherence::follow_other_fills(Request& request, const Resize& resiz
 Result<void> Coherence::fill_during_punch(Request& fill, std::string& data) {
   const InodeId inode_id = fill.file_id;
   const Resize* resize = find_punch(fill);
-  fill.may_lose_stores = false;
   if (resize == nullptr) {
     return {};
   }
@@ -223,11 +212,6 @@ Result<void> Coherence::fill_during_punch(Request& fill, std::string& data) {
                       inode_id);
   }
   if (!part) {
-    // The access to a partial page may lie outside the range.
-    fill.may_lose_stores =
-        !is_partial &&
-        find_data_offset(punch.previous_status, fill.range.begin).value_or(UINT64_MAX) <
-            fill.range.end;
     return {};
   }
   PROBE("fuse.fill_precedes_punch");

@@ -354,7 +354,6 @@ class Coherence final : public client::UpperCache {
   struct Punch {
     ByteRange range;
     std::map<uint64_t, std::string> erased_parts;  // Some of its previous content, by offset.
-    proto::Status previous_status;
   };
 
   // A system call that may still change the kernel's size or truncate its pages; see resizes.cpp.

@@ -125,7 +125,6 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   bool blocks_resize = false;       // It no longer waits for a resize, which is stalled.
   bool is_loading = false;     // This fill or WRITE waits for data, space or memory, but no lease.
   bool follows_punch = false;  // See fill_during_punch.
-  bool may_lose_stores = false;  // A punch will remove the page of this fill, which shows its hole.
   bool waits_for_client = false;    // This fill waits for data, space or a lease.
   uint8_t missed_lease_count = 0;   // The recalls of its file while this fill was held.
   uint64_t awaited_size_bytes = 0;  // A size of the file during this GETATTR.

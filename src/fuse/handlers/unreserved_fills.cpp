@@ -28,20 +28,13 @@ bool has_writable_mapping(pid_t thread_id, dev_t device_number, InodeId inode_id
 
 Result<void> UnreservedFillCheck::check_fill(FuseRequest& fill) {
   FuseAdapter& adapter = get_adapter(fill.handle);
-  const bool lacks_space =
-      fill.is_unreserved &&
-      adapter.get_coherence().get_inodes().find_inode(fill.file_id)->lacks_space;
-  const proto::OverdraftState state = lacks_space
-                                          ? adapter.get_client().get_overdraft_state(fill.file_id)
-                                          : proto::OVERDRAFT_AVAILABLE;
-  if (state == proto::OVERDRAFT_AVAILABLE && !fill.may_lose_stores) {
+  if (!fill.is_unreserved ||
+      !adapter.get_coherence().get_inodes().find_inode(fill.file_id)->lacks_space) {
     return {};
   }
-  if (fill.may_lose_stores && may_be_mapped_ && *may_be_mapped_) {
-    PROBE("fuse.punched_page_refused");
-    return make_error(std::errc::io_error,
-                      "a hole punch would remove the stores to offset={} of inode_id={}",
-                      fill.range.begin, fill.file_id);
+  const proto::OverdraftState state = adapter.get_client().get_overdraft_state(fill.file_id);
+  if (state == proto::OVERDRAFT_AVAILABLE) {
+    return {};
   }
   if (state == proto::OVERDRAFT_EXHAUSTED || (may_be_mapped_ && *may_be_mapped_)) {
     PROBE("fuse.mapped_hole_refused");

@@ -13,8 +13,6 @@ namespace epochfs::fuse {
 // shard. At OVERDRAFT_EXHAUSTED the fill fails with ENOSPC. At OVERDRAFT_LOW or
 // OVERDRAFT_UNSUPPORTED it does if its caller, or a process that has opened the file with O_RDWR,
 // has mapped the pages.
-//
-// With such a mapping, a fill also fails with EIO if a hole punch would remove its stores.
 class UnreservedFillCheck {
  public:
   // The last step of each attempt of `fill`.
