@@ -11,6 +11,8 @@
 #include "fuse/handlers/direct_reads.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/handlers/unreserved_fills.h"
+#include "fuse/process/call_registers.h"
+#include "fuse/process/write_calls.h"
 #include "fuse/transport/fuse_channel.h"
 #include "model/file_allocation.h"
 #include "model/range_map.h"
@@ -106,7 +108,9 @@ struct DataWriter {
       }
     }
     RETURN_IF_ERROR(adapter.get_coherence().write_data(request, operation, request.data, options));
-    if (const Result<OpenFile*> file = adapter.find_open_file(file_handle); file && is_append) {
+    if (const Result<OpenFile*> file = adapter.find_open_file(file_handle);
+        file && is_append && (request.is_relocated || (*file)->wrong_offset) &&
+        !has_offset_argument(read_call_text(request.thread_id))) {
       (*file)->wrong_offset =
           request.is_relocated ? std::optional(request.range.end) : std::nullopt;
     }
