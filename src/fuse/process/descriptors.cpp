@@ -7,12 +7,12 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <filesystem>
 #include <fstream>
 #include <string>
 #include <utility>
 
+#include "fuse/process/thread_status.h"
 #include "fuse/transport/mount_locator.h"
 #include "system/mount_table.h"
 #include "system/thread_files.h"
@@ -20,7 +20,8 @@
 namespace epochfs::fuse {
 namespace {
 
-bool is_mount_of_device(pid_t process_id, std::string_view mount_id, dev_t device_number) {
+// The table omits a mount that is detached, or outside the root or namespace of the process.
+bool may_be_mount_of_device(pid_t process_id, std::string_view mount_id, dev_t device_number) {
   const std::string device_text = fmt::format("{}:{}", major(device_number), minor(device_number));
   std::ifstream table = system::open_thread_file(process_id, "mountinfo");
   for (std::string line; std::getline(table, line);) {
@@ -30,32 +31,7 @@ bool is_mount_of_device(pid_t process_id, std::string_view mount_id, dev_t devic
       });
     }
   }
-  return false;
-}
-
-}  // namespace
-
-// Reads fdinfo, because a stat of a descriptor could wait for its file system.
-std::optional<std::vector<int>> list_descriptors(pid_t process_id, const MountedFile& file) {
-  std::vector<int> descriptors;
-  const std::string inode_number = std::to_string(file.inode_id);
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(system::get_thread_path(process_id, "fdinfo"),
-                                                 error);
-       entry != end(entry); entry.increment(error)) {
-    std::ifstream fields(entry->path());
-    std::string mount_id;
-    for (std::string field, value; fields >> field >> value;) {
-      if (field == "mnt_id:") {
-        mount_id = value;
-      } else if (field == "ino:" && value == inode_number &&
-                 is_mount_of_device(process_id, mount_id, file.device_number)) {
-        descriptors.push_back(std::stoi(entry->path().filename()));
-        break;
-      }
-    }
-  }
-  return error == std::errc::permission_denied ? std::nullopt : std::optional(descriptors);
+  return true;
 }
 
 FileDescriptor duplicate_descriptor(pid_t process_id, int descriptor) {
@@ -74,12 +50,58 @@ std::optional<bool> is_descriptor_of_file(int descriptor, const MountedFile& fil
          status.stx_ino == file.inode_id;
 }
 
+// The main thread has no descriptors after pthread_exit.
+pid_t find_live_thread(pid_t process_id) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(system::get_thread_path(process_id, ".."), error);
+       entry != end(entry); entry.increment(error)) {
+    if (const pid_t thread_id = std::stoi(entry->path().filename()); has_address_space(thread_id)) {
+      return thread_id;
+    }
+  }
+  return process_id;
+}
+
+}  // namespace
+
+std::optional<pid_t> find_opener(pid_t thread_id, const MountedFile& file) {
+  const std::optional<ThreadStatus> opener = read_thread_status(thread_id);
+  return opener && list_descriptors(opener->process_id, file) != std::vector<int>()
+             ? std::optional(opener->process_id)
+             : std::nullopt;
+}
+
+// Reads fdinfo, because a stat of a descriptor could wait for its file system.
+std::optional<std::vector<int>> list_descriptors(pid_t process_id, const MountedFile& file) {
+  std::vector<int> descriptors;
+  const pid_t thread_id = find_live_thread(process_id);
+  const std::string inode_number = std::to_string(file.inode_id);
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(system::get_thread_path(thread_id, "fdinfo"),
+                                                 error);
+       entry != end(entry); entry.increment(error)) {
+    std::ifstream fields(entry->path());
+    std::string mount_id;
+    for (std::string field, value; fields >> field >> value;) {
+      if (field == "mnt_id:") {
+        mount_id = value;
+      } else if (field == "ino:" && value == inode_number &&
+                 may_be_mount_of_device(thread_id, mount_id, file.device_number)) {
+        descriptors.push_back(std::stoi(entry->path().filename()));
+        break;
+      }
+    }
+  }
+  return error == std::errc::permission_denied ? std::nullopt : std::optional(descriptors);
+}
+
 std::vector<FileDescriptor> probe_candidates(HandleCandidates& candidates) {
   std::vector<FileDescriptor> duplicates;
   const auto has_other_handle = [&](int descriptor) {
     FileDescriptor owner = duplicate_descriptor(candidates.process_id, descriptor);
     if (!owner.is_valid()) {
-      return errno == EBADF || errno == ESRCH;  // It has been closed.
+      const auto open_descriptors = list_descriptors(candidates.process_id, candidates.file);
+      return open_descriptors && std::ranges::count(*open_descriptors, descriptor) == 0;
     }
     const int duplicate = duplicates.emplace_back(std::move(owner)).get();
     // The process may have reused the number for a file of another file system.
@@ -87,9 +109,7 @@ std::vector<FileDescriptor> probe_candidates(HandleCandidates& candidates) {
         !is_same_file.value_or(false)) {
       return is_same_file.has_value();
     }
-    const int result = ioctl(duplicate, kCompareHandleCommand, candidates.file_handle);
-    candidates.has_handle |= result == 1;
-    return result == 0;
+    return ioctl(duplicate, kCompareHandleCommand, candidates.file_handle) == 0;
   };
   candidates.descriptors = list_descriptors(candidates.process_id, candidates.file);
   if (candidates.descriptors) {

@@ -21,14 +21,13 @@ struct MountedFile {
   InodeId inode_id = 0;
 };
 
-// Sends no request. Returns nothing if the process may not be inspected.
+// Returns those that may be of `file`, or nothing if the process may not be inspected. Sends no
+// request.
 [[nodiscard]] std::optional<std::vector<int>> list_descriptors(pid_t process_id,
                                                                const MountedFile& file);
 
-// Needs the right to trace the process. After a failure the result is invalid, and errno is set.
-[[nodiscard]] FileDescriptor duplicate_descriptor(pid_t process_id, int descriptor);
-// Sends no request. Returns nothing after an error.
-[[nodiscard]] std::optional<bool> is_descriptor_of_file(int descriptor, const MountedFile& file);
+// Returns the process of a thread that has opened `file`, unless it has exited or closed the file.
+[[nodiscard]] std::optional<pid_t> find_opener(pid_t thread_id, const MountedFile& file);
 
 // The descriptors of one process that may have one FUSE handle.
 struct HandleCandidates {
@@ -37,12 +36,11 @@ struct HandleCandidates {
   uint64_t file_handle = 0;
   std::optional<std::vector<int>> descriptors;  // Initially the result of list_descriptors.
   bool is_probed = false;
-  bool has_handle = false;  // The probe has found it.
 };
 
-// Excludes each descriptor with another handle, which needs the right to trace the process. Sends
-// kCompareHandleCommand through a duplicate of each. Returns those, because closing one waits for
-// the lock of its inode.
+// Excludes each descriptor with another handle. Sends kCompareHandleCommand through a duplicate of
+// each, and returns those, because closing one waits for the lock of its inode. Blocks while the
+// process is in execve.
 [[nodiscard]] std::vector<FileDescriptor> probe_candidates(HandleCandidates& candidates);
 
 }  // namespace epochfs::fuse

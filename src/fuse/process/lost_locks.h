@@ -32,7 +32,7 @@ class LostLockCheck {
 
  private:
   const std::optional<std::vector<int>>& get_descriptors(pid_t process_id, uint64_t file_handle,
-                                                         InodeId inode_id);
+                                                         const FileHandle& handle);
   [[nodiscard]] bool may_rely_on_handle(const std::vector<pid_t>& process_ids, uint64_t file_handle,
                                         const FileHandle& handle);
 

@@ -97,6 +97,15 @@ std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
   return file ? std::optional(parse_thread_status(file)) : std::nullopt;
 }
 
+std::vector<pid_t> list_process_and_ancestors(pid_t thread_id) {
+  std::vector<pid_t> process_ids;
+  for (auto status = read_thread_status(thread_id); status;
+       status = read_thread_status(status->parent_process_id)) {
+    process_ids.push_back(status->process_id);
+  }
+  return process_ids;
+}
+
 bool UserNamespace::has_user_id(uint32_t user_id) const {
   return is_own || contains_id(user_ranges, user_id);
 }
@@ -118,9 +127,18 @@ UserNamespace read_user_namespace(pid_t thread_id) {
   return {.user_ranges = parse_id_map(user_map), .group_ranges = parse_id_map(group_map)};
 }
 
+bool has_address_space(pid_t thread_id) {
+  uint64_t page_count = 0;
+  return system::open_thread_file(thread_id, "statm") >> page_count && page_count != 0;
+}
+
 bool is_exiting_by_signal(pid_t thread_id) {
   constexpr uint32_t kSignaledFlag = 0x400;  // PF_SIGNALED.
   constexpr int kFieldsBeforeFlags = 6;
+  // An exiting thread closes its files without an address space. Any other may be in execve.
+  if (has_address_space(thread_id)) {
+    return false;
+  }
   std::string line;
   std::getline(system::open_thread_file(thread_id, "stat"), line, '\0');
   std::istringstream fields(line.substr(line.rfind(')') + 1));

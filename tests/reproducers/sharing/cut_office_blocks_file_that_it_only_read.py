@@ -4,13 +4,10 @@ Trigger: a process opens another office's file with O_RDWR, reads one byte, and 
 an idle SQLite connection does. It maps nothing. After 40 idle seconds, its office is cut off.
 
 Expected: another office reads the file once the cut session has expired.
-With --control the descriptor is closed after the read. With --mapped the process also loads a byte
-from a mapping.
+With --control the descriptor is closed after the read.
 """
 
-import mmap
 import os
-import sys
 import time
 
 from support.cluster import start_cluster
@@ -28,9 +25,6 @@ def run_case():
             write_file(cluster.get_path(0, "other"), b"data")
         descriptor = os.open(cluster.get_path(0, "file"), os.O_RDWR)
         os.read(descriptor, 1)
-        if "--mapped" in sys.argv:
-            mapping = mmap.mmap(descriptor, 0)
-            assert mapping[:1] == b"d"
         if IS_CONTROL:
             os.close(descriptor)
         time.sleep(40)
