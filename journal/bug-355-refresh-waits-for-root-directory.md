@@ -24,7 +24,8 @@ still needs the lease.
 
 ## Tests
 
-`tests/reproducers/mount/read_waits_for_cut_writer_of_root.py` passes.
+`tests/reproducers/mount/read_waits_for_cut_writer_of_root.py` passes. A variant without root that shrinks the file did not
+end within 300 s, and its killed daemons then hung as in bug 117. So it cannot be a test.
 
 ## Cost
 

@@ -21,7 +21,7 @@ for a thread that is preempted in a system call.
 ## Tests
 
 `tests/reproducers/sharing/low_priority_process_expires_session.py` failed before the fix, and passed in one run
-with it.
+with it. With `--unprivileged` it is an expected failure.
 
 ## Cost
 

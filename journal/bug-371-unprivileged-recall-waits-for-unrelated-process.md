@@ -14,7 +14,9 @@ The fix of bugs 95 and 296 reads the thread's kernel stack, which needs root.
 
 ## Fix
 
-None tried.
+None. Starting the wait in the background, as for [bug 370](bug-370-idle-priority-process-blocks-recall.md), did not help:
+the sampler never sees this thread in user mode. `/proc/TID/syscall` shows only "running", and `ptrace` would interrupt
+its call. A limit on CPU time is no proof; see bug 95.
 
 ## Tests
 

@@ -30,4 +30,6 @@ passed with the fix.
 ## What remains
 
 On an overloaded machine the script once saw two waiters swap their order, so it is marked as a race. The cause is
-unknown.
+unknown. It did not recur in 24 rounds at a load average above 300. Their calls were as little as 0.79 s apart, because
+the `open` before each varies, so the script may have made them in the other order. It now waits until each caller
+sleeps in `flock`. The shard also orders two claims wrongly if one is delayed for longer than the interval between them.

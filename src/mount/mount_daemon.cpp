@@ -16,6 +16,7 @@
 #include "fuse/handlers/pending_unlocks.h"
 #include "fuse/handlers/sync_relay.h"
 #include "fuse/transport/kernel_notifier.h"
+#include "fuse/transport/thread_state.h"
 #include "monitor/metrics_server.h"
 #include "monitor/timeout_log_sink.h"
 #include "mount/control_handlers.h"
@@ -195,7 +196,8 @@ Result<void> MountDaemon::start_client() {
   const fuse::CoherenceOptions coherence_options{
       .max_name_count = budget_.kernel_name_count,
       .page_bytes = static_cast<uint64_t>(getpagesize()),
-      .has_open_requests = options_.mount.has_open_requests};
+      .has_open_requests = options_.mount.has_open_requests,
+      .has_kernel_stacks = !fuse::read_kernel_stack(gettid()).empty()};
   ASSIGN_OR_RETURN(channel_, fuse::FuseChannel::create(
                                  std::bind_front(&net::ThreadedRuntime::run_serialized, runtime_),
                                  fuse::FuseAdapter::make_operations(coherence_options),

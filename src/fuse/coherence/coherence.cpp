@@ -20,6 +20,7 @@ constexpr Duration kMaxCountedPollInterval = 10 * kPollInterval;
 constexpr Duration kTimeoutMargin = std::chrono::milliseconds(250);
 // Threads that have exited leave their last reply behind.
 constexpr size_t kMaxReplyCount = 256;
+constexpr Duration kReplyConfirmationDelay = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -348,6 +349,27 @@ void Coherence::record_reply(const Request& request, InodeId parent_id, InodeId 
                         [this](const std::vector<InodeId>&) { is_trimming_replies_ = false; });
     });
   }
+  confirm_replies_later();
+}
+
+void Coherence::confirm_replies_later() {
+  if (options_.has_kernel_stacks || replies_.empty() ||
+      std::exchange(is_confirming_replies_, true)) {
+    return;
+  }
+  const auto confirm_replies = [this, sequence = last_sequence_] {
+    std::vector<pid_t> thread_ids = find_threads({kAllKeys});
+    // A thread that drops pages can sleep for long before it has applied its reply.
+    std::erase_if(thread_ids, [&](pid_t thread_id) {
+      const Reply& reply = replies_.at(thread_id);
+      return reply.sequence > sequence || reply.is_truncation || reply.drops_pages;
+    });
+    invalidate_inodes({}, std::move(thread_ids), [this](const std::vector<InodeId>&) {
+      is_confirming_replies_ = false;
+      confirm_replies_later();
+    });
+  };
+  runtime_.start_timer(kReplyConfirmationDelay, lifetime_.guard_callback(confirm_replies));
 }
 
 std::vector<pid_t> Coherence::find_threads(const std::vector<KeyRange>& ranges,

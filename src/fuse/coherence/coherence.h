@@ -34,6 +34,9 @@ struct CoherenceOptions {
   uint64_t max_name_count = UINT64_MAX;  // See InodeTable.
   uint64_t page_bytes = 4 * kKiB;
   bool has_open_requests = true;  // See MountOptions.
+  // Whether kernel stacks are readable. Otherwise only a thread that gets CPU time can prove that
+  // it has applied a reply, so that proof is collected before a recall needs it.
+  bool has_kernel_stacks = true;
 };
 
 struct AttributeReply {
@@ -117,12 +120,6 @@ class Coherence final : public client::UpperCache {
   void record_locked_entry(const Request& request, InodeId parent_id, std::string_view name);
   // Invalidates everything that the kernel caches, while the session may continue.
   void drop_all_caches();
-  // Returns the reserved files whose latest page was reserved in [`begin_time`, `end_time`).
-  [[nodiscard]] std::vector<InodeId> list_idle_reservations(TimePoint begin_time,
-                                                            TimePoint end_time) const;
-  // Ends such a reservation, if it is still idle. Since it was listed, the kernel must have been
-  // seen without a page of the file, and must then have finished its write-backs.
-  void end_idle_reservation(InodeId inode_id, TimePoint end_time);
 
   // Watches; see watches.cpp.
   [[nodiscard]] std::vector<InodeId> list_watched_inodes(const KeyRange& range) override;
@@ -254,6 +251,9 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] KeyRange get_range_below_name(InodeId parent_id, std::string_view name);
 
  private:
+  // Of one write-back of many files. Each job blocks a thread.
+  static constexpr size_t kMaxParallelPageJobCount = 32;
+
   // The work in progress on one inode.
   struct Activity {
     std::vector<RequestPointer> held_requests;  // Those whose `file_id` it is.
@@ -430,6 +430,7 @@ class Coherence final : public client::UpperCache {
                                                 bool is_held_only = false) const;
   void invalidate_inodes(std::vector<InodeId> inode_ids, std::vector<pid_t> thread_ids,
                          Kernel::InodeListCallback on_done);
+  void confirm_replies_later();
   void record_notification(InodeId inode_id);
   [[nodiscard]] Duration begin_lease_timeout();
   [[nodiscard]] bool is_lease_ending() const;
@@ -704,6 +705,8 @@ class Coherence final : public client::UpperCache {
   void start_page_job(InodeId inode_id);
   void probe_page_job(InodeId inode_id);
   void finish_page_job(InodeId inode_id);
+  void drop_next_file(const std::shared_ptr<std::vector<InodeId>>& file_ids,
+                      const Task& on_dropped);
   void end_reservation(InodeId inode_id);
   void lose_reservation(InodeId inode_id);
   void fail_write_backs(InodeId inode_id, const ByteRange& range,
@@ -720,9 +723,8 @@ class Coherence final : public client::UpperCache {
 
   InodeTable inodes_;
   std::map<InodeId, Activity> activities_;
-  absl::btree_set<InodeId> reserved_ids_;                  // The files with reserved pages.
-  absl::btree_map<InodeId, TimePoint> reservation_times_;  // The latest for each of them.
-  std::map<uint64_t, Invalidation> invalidations_;         // The incomplete ones.
+  absl::btree_set<InodeId> reserved_ids_;           // The files with reserved pages.
+  std::map<uint64_t, Invalidation> invalidations_;  // The incomplete ones.
   std::list<Drain> drains_;
   // The space that stores could need in the pages that were filled without it and are not dropped.
   uint64_t unreserved_fill_bytes_ = 0;
@@ -783,6 +785,7 @@ class Coherence final : public client::UpperCache {
   uint32_t own_call_count_ = 0;  // Effects in progress that send requests.
   bool is_scanning_threads_ = false;
   bool is_trimming_replies_ = false;
+  bool is_confirming_replies_ = false;
   bool is_packing_scheduled_ = false;
   Duration max_entry_timeout_{};
   Duration write_back_margin_{};  // No page is reserved during this last part of the lease.

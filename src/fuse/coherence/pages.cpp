@@ -232,13 +232,30 @@ void Coherence::run_after_write_back(const KeyRange& range, Task task) {
     return;
   }
   const auto remaining_count = std::make_shared<size_t>(file_ids.size());
-  for (const InodeId file_id : file_ids) {
-    drop_pages(file_id, kAllPages, [remaining_count, task] {
-      if (--*remaining_count == 0) {
-        task();
-      }
-    });
+  const Task on_dropped = [remaining_count, task] {
+    if (--*remaining_count == 0) {
+      task();
+    }
+  };
+  const auto queued_ids =
+      std::make_shared<std::vector<InodeId>>(file_ids.rbegin(), file_ids.rend());
+  for (size_t job_count = 0; job_count < kMaxParallelPageJobCount; ++job_count) {
+    drop_next_file(queued_ids, on_dropped);
   }
+}
+
+// Drops the pages of the files one after another, from the last. `on_dropped` runs after each.
+void Coherence::drop_next_file(const std::shared_ptr<std::vector<InodeId>>& file_ids,
+                               const Task& on_dropped) {
+  if (file_ids->empty()) {
+    return;
+  }
+  const InodeId file_id = file_ids->back();
+  file_ids->pop_back();
+  drop_pages(file_id, kAllPages, [=, this] {
+    drop_next_file(file_ids, on_dropped);
+    on_dropped();
+  });
 }
 
 KeyRange Coherence::get_range_below_inode(InodeId inode_id) {
@@ -256,7 +273,6 @@ Result<void> Coherence::reserve_pages(client::Operation& operation, InodeId inod
                                       const ByteRange& range) {
   RETURN_IF_ERROR(operation.reserve_pages(inode_id, range.begin, range.end - range.begin));
   reserved_ids_.insert(inode_id);
-  reservation_times_[inode_id] = runtime_.get_time();
   // With an outdated size, the kernel also fills pages beyond the end, which an extension keeps.
   const std::optional<client::InodeView> view =
       range.end == 0 ? std::nullopt : operation.peek_attributes(inode_id);
@@ -271,7 +287,6 @@ Result<void> Coherence::reserve_pages(client::Operation& operation, InodeId inod
 // The file must have no page that a writable mapping could reach.
 void Coherence::end_reservation(InodeId inode_id) {
   if (reserved_ids_.erase(inode_id) != 0) {
-    reservation_times_.erase(inode_id);
     client_->release_pages(inode_id);
     if (find_activity(inode_id) != nullptr) {  // Its job no longer waits for a truncation.
       finish_page_job(inode_id);
@@ -280,32 +295,10 @@ void Coherence::end_reservation(InodeId inode_id) {
   }
 }
 
-std::vector<InodeId> Coherence::list_idle_reservations(TimePoint begin_time,
-                                                       TimePoint end_time) const {
-  std::vector<InodeId> file_ids;
-  for (const auto& [file_id, reservation_time] : reservation_times_) {
-    if (begin_time <= reservation_time && reservation_time < end_time) {
-      file_ids.push_back(file_id);
-    }
-  }
-  return file_ids;
-}
-
-void Coherence::end_idle_reservation(InodeId inode_id, TimePoint end_time) {
-  if (const auto entry = reservation_times_.find(inode_id);
-      entry != reservation_times_.end() && entry->second < end_time &&
-      find_activity(inode_id) == nullptr && !has_resize(inode_id) &&
-      !is_draining(inode_id, Drain::Phase::kResizes)) {
-    PROBE("fuse.idle_reservation_ended");
-    end_reservation(inode_id);
-  }
-}
-
 // From now on the write-back of the file fails, so its dirty pages do not reach the next session.
 void Coherence::lose_reservation(InodeId inode_id) {
   PROBE("fuse.reservation_lost");
   reserved_ids_.erase(inode_id);
-  reservation_times_.erase(inode_id);
   if (may_have_pages(inode_id)) {  // A page job then exists or follows.
     activities_[inode_id].has_lost_reservation = true;
   }

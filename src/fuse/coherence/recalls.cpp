@@ -238,11 +238,15 @@ bool Coherence::admit_page_requests(Drain& drain, InodeId inode_id) {
 // Returns whether the reserved files of the drain have no page left.
 bool Coherence::drop_reserved_pages(const Drain& drain) {
   bool is_complete = true;
+  size_t job_count = 0;
   for (const InodeId file_id : find_reserved_files(drain.ranges)) {
-    if (const KernelInode* inode = inodes_.find_inode(file_id); inode && inode->has_pages) {
+    if (const KernelInode* inode = inodes_.find_inode(file_id);
+        inode && inode->has_pages && job_count < kMaxParallelPageJobCount) {
       PROBE("fuse.reserved_pages_recalled");
       drop_pages(file_id, kAllPages, nullptr);
     }
+    const Activity* activity = find_activity(file_id);
+    job_count += activity != nullptr && activity->job_id != 0 ? 1 : 0;
     if (drain.is_probe_due) {
       probe_page_job(file_id);
     }

@@ -28,7 +28,6 @@ void FuseAdapter::attach_client(client::Client& client) {
   process_checks_ = std::make_unique<ProcessChecks>(runtime_, client, kernel_);
   runner_ = std::make_unique<RequestRunner>(runtime_, client, coherence_);
   write_back_queue_ = std::make_unique<WriteBackQueue>(runtime_, *runner_, options_.state_path);
-  idle_reservation_sweeper_ = std::make_unique<IdleReservationSweeper>(*this);
   coherence_.attach_client(client, [this](const RequestPointer& request, std::errc code) {
     if (code == std::errc{}) {
       runner_->run_request(std::static_pointer_cast<FuseRequest>(request));

@@ -9,7 +9,6 @@
 #include "client/client.h"
 #include "fuse/coherence/coherence.h"
 #include "fuse/handlers/handle_owners.h"
-#include "fuse/handlers/idle_reservation_sweeper.h"
 #include "fuse/handlers/listing_offsets.h"
 #include "fuse/handlers/process_checks.h"
 #include "fuse/handlers/request_runner.h"
@@ -113,7 +112,6 @@ class FuseAdapter {
   std::unique_ptr<ProcessChecks> process_checks_;
   std::unique_ptr<RequestRunner> runner_;
   std::unique_ptr<WriteBackQueue> write_back_queue_;
-  std::unique_ptr<IdleReservationSweeper> idle_reservation_sweeper_;
   absl::node_hash_map<uint64_t, OpenFile> open_files_;
   ListingOffsets listing_offsets_;
   HandleOwners handle_owners_;

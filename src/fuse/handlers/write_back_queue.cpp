@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -13,27 +14,57 @@
 namespace epochfs::fuse {
 namespace {
 
-constexpr uint32_t kMaxRunningCount = 4;
+constexpr uint64_t kMinChargeBytes = 64 * kKiB;
+// A request starts while the charges of the running ones are below these limits.
+constexpr uint64_t kFileLimitBytes = 4 * kMinChargeBytes;
+constexpr uint64_t kTotalLimitBytes = (3 * kMiB) + kMinChargeBytes;
+constexpr uint64_t kSmallRequestLimitBytes = 5 * kMiB;  // For one of at most kMinChargeBytes.
 constexpr Duration kDiskTimeout = std::chrono::seconds(1);
+
+uint64_t get_charge_bytes(const FuseRequest& request) {
+  return std::max(request.range.end - request.range.begin, kMinChargeBytes);
+}
 
 }  // namespace
 
 // If the disk is full or hangs, exceeding the memory limit is better than losing the data.
 void WriteBackQueue::run_request(const FuseRequestPointer& request) {
   const uint64_t file_offset = file_bytes_;
-  if (running_count_ < kMaxRunningCount || !store_data(request->data)) {
+  if (has_memory_for(*request) || !store_data(request->data)) {
     start_request(request);
     return;
   }
   PROBE("fuse.write_back_queued");
-  queue_.push_back({request, file_offset, std::exchange(request->data, {}).size()});
+  queues_[request->file_id].push_back(
+      {request, file_offset, std::exchange(request->data, {}).size()});
   runner_.hold_request(request);
 }
 
+bool WriteBackQueue::has_memory_for(const FuseRequest& request) const {
+  const auto file = running_bytes_by_file_.find(request.file_id);
+  return (file == running_bytes_by_file_.end() || file->second < kFileLimitBytes) &&
+         running_bytes_ < (get_charge_bytes(request) == kMinChargeBytes ? kSmallRequestLimitBytes
+                                                                        : kTotalLimitBytes);
+}
+
+void WriteBackQueue::charge_memory(const FuseRequest& request) {
+  running_bytes_ += get_charge_bytes(request);
+  running_bytes_by_file_[request.file_id] += get_charge_bytes(request);
+}
+
+void WriteBackQueue::release_memory(const FuseRequest& request) {
+  running_bytes_ -= get_charge_bytes(request);
+  const auto file = running_bytes_by_file_.find(request.file_id);
+  file->second -= get_charge_bytes(request);
+  if (file->second == 0) {
+    running_bytes_by_file_.erase(file);
+  }
+}
+
 void WriteBackQueue::start_request(const FuseRequestPointer& request) {
-  ++running_count_;
-  request->on_finished = [this] {
-    --running_count_;
+  charge_memory(*request);
+  request->on_finished = [this, &finished = *request] {
+    release_memory(finished);
     if (file_ != nullptr) {
       runtime_.post_task(lifetime_.guard_callback([this] { start_queued_requests(); }));
     }
@@ -42,10 +73,25 @@ void WriteBackQueue::start_request(const FuseRequestPointer& request) {
 }
 
 void WriteBackQueue::start_queued_requests() {
-  for (; !queue_.empty() && running_count_ < kMaxRunningCount; queue_.pop_front()) {
-    load_request(queue_.front());
+  InodeId previous_id = last_loaded_id_;
+  for (size_t skipped_count = 0;
+       skipped_count < queues_.size() && running_bytes_ < kSmallRequestLimitBytes;) {
+    auto next = queues_.upper_bound(previous_id);
+    next = next == queues_.end() ? queues_.begin() : next;
+    previous_id = next->first;
+    if (!has_memory_for(*next->second.front().request)) {
+      ++skipped_count;
+      continue;
+    }
+    skipped_count = 0;
+    last_loaded_id_ = next->first;
+    load_request(next->second.front());
+    next->second.pop_front();
+    if (next->second.empty()) {
+      queues_.erase(next);
+    }
   }
-  if (running_count_ == 0 && file_ != nullptr) {
+  if (running_bytes_ == 0 && file_ != nullptr) {
     writers_.submit_job([file = std::move(file_)] {});  // Closing the file can block too.
     file_bytes_ = 0;
     loaded_ranges_.clear();
@@ -53,7 +99,7 @@ void WriteBackQueue::start_queued_requests() {
 }
 
 void WriteBackQueue::load_request(const QueuedRequest& queued) {
-  ++running_count_;
+  charge_memory(*queued.request);
   const auto data = std::make_shared<std::string>(queued.size_bytes, '\0');
   const auto read_data = [file = file_, data,
                           offset = static_cast<off_t>(queued.file_offset)]() mutable {
@@ -63,7 +109,7 @@ void WriteBackQueue::load_request(const QueuedRequest& queued) {
     file.reset();
   };
   runtime_.run_in_background(read_data, lifetime_.guard_callback([this, queued, data] {
-    --running_count_;
+    release_memory(*queued.request);
     loaded_ranges_.push_back({queued.file_offset, queued.file_offset + queued.size_bytes});
     const FuseRequestPointer& request = queued.request;
     if (data->size() != queued.size_bytes) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <future>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -18,7 +19,8 @@ namespace epochfs::fuse {
 //
 // The kernel sends thousands of these WRITE requests without waiting for a reply, and they must be
 // read to reach the requests behind them. So only a few run at a time, and the data of the others
-// waits in an unnamed file. Follows the threading rule of its Runtime.
+// waits in an unnamed file. Each file gets only a share of that memory, so that a large or blocked
+// write-back delays no other one. Follows the threading rule of its Runtime.
 class WriteBackQueue {
  public:
   // The file is created in `directory_path` when it is first needed.
@@ -34,6 +36,9 @@ class WriteBackQueue {
     uint64_t size_bytes = 0;
   };
 
+  [[nodiscard]] bool has_memory_for(const FuseRequest& request) const;
+  void charge_memory(const FuseRequest& request);
+  void release_memory(const FuseRequest& request);
   void start_request(const FuseRequestPointer& request);
   void start_queued_requests();
   void load_request(const QueuedRequest& queued);
@@ -45,9 +50,11 @@ class WriteBackQueue {
   std::shared_ptr<FileDescriptor> file_;  // Only jobs use it.
   std::shared_future<bool> last_write_;
   uint64_t file_bytes_ = 0;
-  std::vector<ByteRange> loaded_ranges_;  // The next write frees their space.
-  std::deque<QueuedRequest> queue_;
-  uint32_t running_count_ = 0;
+  std::vector<ByteRange> loaded_ranges_;                 // The next write frees their space.
+  std::map<InodeId, std::deque<QueuedRequest>> queues_;  // None is empty.
+  InodeId last_loaded_id_ = 0;                           // The files take turns.
+  std::map<InodeId, uint64_t> running_bytes_by_file_;
+  uint64_t running_bytes_ = 0;
   Lifetime lifetime_;
   net::BackgroundPool writers_{"write-back"};
 };

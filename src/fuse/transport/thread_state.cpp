@@ -34,6 +34,8 @@ constexpr std::array<std::string_view, 3> kPathWalkFunctions{"link_path_walk", "
                                                              "path_parentat"};
 
 constexpr Duration kPollInterval = std::chrono::microseconds(100);
+constexpr Duration kPollIntervalStep = std::chrono::microseconds(1);
+constexpr Duration kMaxPollInterval = std::chrono::milliseconds(5);
 // Most threads sleep within this CPU time, which spares the cost of a sampler.
 constexpr Duration kUnsampledCpuTime = std::chrono::microseconds(200);
 // A thread without a sample is inspected each time that it has used this much more.
@@ -215,9 +217,10 @@ void wait_for_sleep_or_return(const std::vector<pid_t>& thread_ids,
       threads.emplace_back(thread_id, is_all);
     }
   }
-  while (!threads.empty() && !is_cancelled) {
+  for (Duration interval = kPollInterval; !threads.empty() && !is_cancelled;
+       interval = std::min(interval + kPollIntervalStep, kMaxPollInterval)) {
     PROBE("fuse.reply_in_flight");
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(interval);
     threads.remove_if([](RunnableThread& thread) { return thread.has_slept_or_returned(); });
   }
 }

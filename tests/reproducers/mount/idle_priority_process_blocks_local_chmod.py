@@ -5,7 +5,8 @@ under SCHED_IDLE. Eight normal processes, like a build, start on its CPU. A proc
 CPUs, as the daemon may, then changes the mode of a new file in another directory.
 Expected: each chmod returns within 3 s.
 Control: the process lists a directory of another file system.
-With --unprivileged the daemons have no root.
+With --unprivileged the daemons have no root. With --late-priority the process first computes for
+3 s at the normal priority.
 """
 
 import os
@@ -20,6 +21,7 @@ from support.runner import IS_CONTROL, make_outcome, run_reproducer
 
 BUSY_PROCESS_COUNT = 8
 ROUND_COUNT = 4
+NORMAL_PRIORITY_SECONDS = 3 if "--late-priority" in sys.argv else 0
 MAX_CHMOD_SECONDS = 3
 CPU_INDEX = random.choice(sorted(os.sched_getaffinity(0)))
 
@@ -28,6 +30,9 @@ def occupy_cpu(listed_path=None):
     os.sched_setaffinity(0, {CPU_INDEX})
     if listed_path:
         os.listdir(listed_path)
+        end_time = time.monotonic() + NORMAL_PRIORITY_SECONDS
+        while time.monotonic() < end_time:
+            pass
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     while True:
         pass
@@ -36,7 +41,7 @@ def occupy_cpu(listed_path=None):
 def measure_chmod(cluster, path):
     listed_path = "/" if IS_CONTROL else cluster.get_path(0, "listed")
     caller_ids = [cluster.start_caller(occupy_cpu, listed_path)]
-    time.sleep(1)
+    time.sleep(1 + NORMAL_PRIORITY_SECONDS)
     caller_ids += [cluster.start_caller(occupy_cpu) for _ in range(BUSY_PROCESS_COUNT)]
     time.sleep(0.5)
     write_file(path, b"content")

@@ -5,7 +5,8 @@ SCHED_IDLE. One second later, eight normal processes, like a build, start on its
 may use all CPUs. Mount 0 then writes a file in another directory, which mount 1 has read.
 Expected: that write returns within 8 s, and mount 1 keeps its session.
 Control: the process lists a directory of another file system.
-With --unprivileged the daemons have no root.
+With --unprivileged the daemons have no root. With --late-priority the process first computes for
+3 s at the normal priority.
 """
 
 import os
@@ -20,6 +21,7 @@ from support.runner import IS_CONTROL, run_reproducer
 
 BUSY_PROCESS_COUNT = 8
 ROUND_COUNT = 4
+NORMAL_PRIORITY_SECONDS = 3 if "--late-priority" in sys.argv else 0
 MAX_WRITE_SECONDS = 8
 CPU_INDEX = random.choice(sorted(os.sched_getaffinity(0)))
 
@@ -29,6 +31,9 @@ def occupy_cpu(listed_path=None):
     if listed_path:
         entries = os.scandir(listed_path)
         next(entries)
+        end_time = time.monotonic() + NORMAL_PRIORITY_SECONDS
+        while time.monotonic() < end_time:
+            pass
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     while True:
         pass
@@ -41,7 +46,7 @@ def measure_write(cluster, index):
     write_file(cluster.get_path(1, f"listed/{index}"), b"")
     listed_path = "/" if IS_CONTROL else cluster.get_path(1, "listed")
     caller_ids = [cluster.start_caller(occupy_cpu, listed_path)]
-    time.sleep(1)
+    time.sleep(1 + NORMAL_PRIORITY_SECONDS)
     caller_ids += [cluster.start_caller(occupy_cpu) for _ in range(BUSY_PROCESS_COUNT)]
     time.sleep(0.5)
     start_time = time.monotonic()

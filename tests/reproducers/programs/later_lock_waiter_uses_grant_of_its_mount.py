@@ -12,6 +12,7 @@ import time
 
 from support.cluster import start_cluster
 from support.files import read_file, write_file
+from support.processes import require_within
 from support.runner import IS_CONTROL, run_reproducer
 
 MOUNT_INDEXES = [1, 2, 1, 0, 2]
@@ -26,6 +27,11 @@ def record_lock(path, record_path, waiter_index):
     fcntl.flock(descriptor, fcntl.LOCK_UN)
 
 
+def is_waiting_for_lock(process_id):
+    """The second argument of no other call of record_lock is LOCK_EX."""
+    return read_file(f"/proc/{process_id}/syscall").decode().split()[2:3] == [hex(fcntl.LOCK_EX)]
+
+
 def get_lock_order(cluster, name):
     record_path = cluster.work_directory / name
     holder = os.open(cluster.get_path(0, name), os.O_RDONLY | os.O_CREAT)
@@ -34,6 +40,8 @@ def get_lock_order(cluster, name):
     for waiter_index, mount_index in enumerate(MOUNT_INDEXES):
         path = cluster.get_path(mount_index, name)
         caller_ids.append(cluster.start_caller(record_lock, path, record_path, waiter_index))
+        # Its open can take longer than the interval.
+        require_within(lambda: is_waiting_for_lock(caller_ids[-1]))
         time.sleep(1)
     fcntl.flock(holder, fcntl.LOCK_UN)
     assert all(cluster.wait_for_caller(caller_id, 30) == 0 for caller_id in caller_ids)
