@@ -74,8 +74,8 @@ Result<proto::Message> AdminConnection::call_shard_while_connected(ShardId shard
                       /*waits_while_connected=*/true);
 }
 
-Result<ServerCredentialReport> AdminConnection::query_credentials(
-    const std::string& server_address) {
+Result<ServerCredentialReport> AdminConnection::query_credentials(const std::string& server_address,
+                                                                  Duration timeout) {
   std::promise<Result<ServerCredentialReport>> promise;
   std::future<Result<ServerCredentialReport>> future = promise.get_future();
   std::unique_ptr<Connection> connection;
@@ -97,13 +97,19 @@ Result<ServerCredentialReport> AdminConnection::query_credentials(
     request.mutable_revocations();
     connection->send_message(std::move(request));
   });
-  future.wait_for(kTimeout);
+  future.wait_for(timeout);
   runtime_.run_serialized([&] {
     if (connection != nullptr) {
       finish_query(make_error(std::errc::timed_out, "{} does not answer", server_address));
     }
   });
   return future.get();
+}
+
+bool AdminConnection::has_revocations() {
+  std::optional<proto::CredentialRevocations> revocations;
+  runtime_.run_serialized([&] { revocations = runtime_.list_revocations(); });
+  return revocations && !revocations->credential_ids().empty();
 }
 
 std::vector<client::ReplicaReply> AdminConnection::survey_replicas(const proto::Message& request) {

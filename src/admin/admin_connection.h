@@ -34,7 +34,10 @@ class AdminConnection {
   Result<proto::Message> call_shard(ShardId shard_id, proto::Message request);
   // The same, but it waits for as long as the leader answers other requests.
   Result<proto::Message> call_shard_while_connected(ShardId shard_id, proto::Message request);
-  Result<ServerCredentialReport> query_credentials(const std::string& server_address);
+  Result<ServerCredentialReport> query_credentials(const std::string& server_address,
+                                                   Duration timeout = std::chrono::seconds(30));
+  // Whether a server has reported any.
+  [[nodiscard]] bool has_revocations();
   // See ReplicaSurvey. Adopts the newest cluster map of the replies.
   [[nodiscard]] std::vector<client::ReplicaReply> survey_replicas(const proto::Message& request);
   [[nodiscard]] bool is_server_answering(ServerId server_id);

@@ -10,6 +10,7 @@ namespace epochfs::admin {
 namespace {
 
 constexpr Duration kDistributionTimeout = std::chrono::seconds(30);
+constexpr Duration kProbeTimeout = std::chrono::seconds(3);
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 
 // Asks the leader of the root shard, because the map of another server may be outdated.
@@ -88,7 +89,8 @@ std::set<ServerId> find_revoked_servers(AdminConnection& connection,
   for (int pass_index = 0; pass_index < 2; ++pass_index) {
     for (const ServerId server_id : server_ids) {
       const Result<ServerCredentialReport> report = connection.query_credentials(
-          connection.get_cluster_map().server_addresses(static_cast<int>(server_id)));
+          connection.get_cluster_map().server_addresses(static_cast<int>(server_id)),
+          kProbeTimeout);
       if (!report && report.error().code == static_cast<std::errc>(EKEYREVOKED)) {
         revoked_ids.insert(server_id);
       }

@@ -71,8 +71,14 @@ void explain_outage(admin::AdminConnection& connection, std::vector<client::Repl
     server_ids.insert(reply.server_id);
     outage.revoked_server_ids.erase(reply.server_id);
   }
-  if (std::ranges::any_of(client::list_awaited_servers(map, replies),
-                          &client::AwaitedServer::is_answering)) {
+  bool may_await_revoked_server = false;
+  for (const client::AwaitedServer& server : client::list_awaited_servers(map, replies)) {
+    if (server.is_answering || connection.has_revocations()) {
+      may_await_revoked_server = true;
+      server_ids.insert(server.server_id);
+    }
+  }
+  if (may_await_revoked_server) {
     outage.revoked_server_ids.merge(admin::find_revoked_servers(connection, server_ids));
   }
   std::erase_if(replies, [&](const client::ReplicaReply& reply) {
