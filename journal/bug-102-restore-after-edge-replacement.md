@@ -1,6 +1,6 @@
 # Bug 102: the restore hangs if an edge was replaced after the backup
 
-Status: open.
+Status: partly fixed.
 
 ## Found by
 
@@ -16,10 +16,13 @@ The backup lists the removed edge. The other edges were emptied, so a recovery n
 
 ## Fix
 
-The restore procedure now says to repeat `replace-edge` and to evict those sessions. That is no fix. Ending
-such a recovery automatically was designed and dropped: the servers see two empty edges and a silent third,
-exactly as when that third holds the only copy of saved epochs. A mount that reports a later history position
-would prove the restore, but none does after a reboot.
+A mount that presents a history position which its shard lacks proves a restore. The shard then evicts each session that
+has not been used since, if its recovery is blocked and most of its edges report no log of it, or one from the undone history. The silent edge keeps what it has.
+
+## What remains
+
+If no mount of that shard runs through the restore, or the session's mount was older than 0.3.0, the operator must evict
+it. The servers see two empty edges and a silent third, exactly as when that third holds the only copy of saved epochs.
 
 A second design kept the latest map outside the data directory, as evidence that the edge had retired. It would lose
 data: a test copy on the same machine, from which the operator removes the edges, writes the same evidence, and the
@@ -34,4 +37,5 @@ The objects of those sessions are unavailable until `admin evict`. Nothing is lo
 
 ## Tests
 
-`tests/reproducers/faults/restore_after_edge_replacement_hangs.py` is an expected failure.
+`tests/reproducers/faults/restore_after_edge_replacement_hangs.py` was an expected failure, and passed 9 of 9 runs.
+`RestoreWithoutAnEdge.EvictsThemIfNoClientRevealsTheRestore` is an expected failure.

@@ -21,7 +21,8 @@ remedy: start it with the new release, drain it, or replace it. Mounts of earlie
 working and can start.
 
 Letting the mount use format version 2 was considered too. It relies on the servers to recover the edges of a session
-that it closes with uncommitted saves, and a returning 0.2.0 leader would discard them.
+that it closes with uncommitted saves, and a returning 0.2.0 leader would discard them. Such a session would also
+have no watches, so it could overwrite the appends of other mounts.
 
 ## Tests
 

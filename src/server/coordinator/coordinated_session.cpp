@@ -36,6 +36,7 @@ void CoordinatedSession::handle_message(proto::Message message, const Requester&
   }
   if (message.has_renew_session() || message.has_close_session()) {
     has_client_request_ = true;
+    set_precedes_restore(false);
     session_.record.set_is_discard_final(cleanup_ != nullptr);
   }
   if (message.has_close_session()) {
@@ -112,6 +113,22 @@ Result<void> CoordinatedSession::evict_session() {
                session_.get_committed_sequence());
   end_session_keeping_logs();
   return {};
+}
+
+void CoordinatedSession::set_precedes_restore(bool precedes_restore) {
+  if (session_.record.precedes_restore() != precedes_restore) {
+    session_.record.set_precedes_restore(precedes_restore);
+    session_.store_record();
+  }
+}
+
+// An old client that closes its session has committed or given up all its epochs. So has an
+// administrator who empties the edges for a restore, whose backup may list one that was replaced.
+void CoordinatedSession::evict_session_if_abandoned() {
+  if (session_.record.was_closed_by_old_client() ||
+      (session_.record.precedes_restore() && recovery_->has_emptied_majority())) {
+    std::ignore = evict_session();
+  }
 }
 
 void CoordinatedSession::finish_recovery(const Result<void>& result) {
@@ -223,11 +240,8 @@ void CoordinatedSession::start_phase() {
     case proto::SESSION_PHASE_RECOVERING:
       recovery_ = std::make_unique<EdgeRecovery>(
           session_, outbox_, recalls_, std::bind_front(&CoordinatedSession::finish_recovery, this));
-      // Such a client has committed or given up all its epochs, so only reachable edges are read.
-      if (session_.record.was_closed_by_old_client()) {
-        eviction_timer_.start_periodic(std::chrono::milliseconds(500),
-                                       [this] { std::ignore = evict_session(); });
-      }
+      eviction_timer_.start_periodic(std::chrono::milliseconds(500),
+                                     [this] { evict_session_if_abandoned(); });
       break;
     default:
       update_unapplied_parts();

@@ -37,6 +37,7 @@ class CoordinatedSession {
   void release_edge_logs();
   // Ends an active session, after it has recovered the epochs on its edges.
   void expire_session();
+  void record_restore() { set_precedes_restore(!has_client_request_); }
 
  private:
   void close_session(const proto::CloseSessionRequest& request);
@@ -50,6 +51,8 @@ class CoordinatedSession {
   void change_phase(proto::SessionPhase phase);
   void update_unapplied_parts();
   void start_phase();
+  void set_precedes_restore(bool precedes_restore);
+  void evict_session_if_abandoned();
 
   SessionContext session_;
   Task on_freed_;

@@ -156,6 +156,12 @@ void Coordinator::handle_map_change() {
   deltas_.handle_map_change();
 }
 
+void Coordinator::record_restore() {
+  for (auto& [session_id, session] : sessions_) {
+    session.record_restore();
+  }
+}
+
 Result<void> Coordinator::dispatch_message(proto::Message message,
                                            const proto::Credential& credential,
                                            const Requester& requester) {

@@ -236,6 +236,7 @@ class RoutingShardNode final : public ShardNode {
       return true;
     }
     inbound.is_history_lost = true;
+    term_->handle_refused_position(inbound.client_position.value());
     term_->run_after_commit(
         [requester, reason = result.error().message, name = inbound.get_credential().name()] {
           PROBE("node.history_lost");
