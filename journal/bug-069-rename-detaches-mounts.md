@@ -20,7 +20,7 @@ Those of bug 70: the dentry has moved when the rename returns.
 
 ## What remains
 
-A lookup of the old name that starts before the rename has returned can fail with `EINTR`; see bug 500.
+Some lookups of the old name that start before the rename has returned; see bug 500.
 
 ## Tests
 

@@ -18,22 +18,18 @@ If a known directory has lost its name, the lookup first compares the names bene
 match it waits until the dentry has moved. It then returns the old inode without timeouts, and the GETATTR that follows
 restarts the call, which now finds the right answer.
 
-A call that may send no such GETATTR fails with `EINTR`, and so does one whose move stays blocked for 2 s. The kernel also
-invalidates the dentry of an `rmdir` or `rename` that fails with `ENOENT`, so that call restarts first.
-
-Delaying the lookup alone does not help: `d_invalidate` then drops the dentry under its new name.
+Failing all other calls with `EINTR` was undone; see bug 586. Delaying the lookup alone does not help: `d_invalidate` then drops the dentry under its new name.
 
 ## What remains
 
-That `EINTR`, instead of `ENOENT` or a success: for hidden callers, and for calls such as `rmdir`, `mkdir` and `statfs` of the old
-name itself. The mounts are still detached if the daemon cannot read their mount table or reach the new path, or if a lookup
-stays unread in the kernel's queue during the whole move.
+The mounts are still detached by a hidden caller, by a call such as `rmdir`, `mkdir` or `statfs` of the old name itself or through a symlink, by a call
+that has already restarted or repeats one that did, and by a lookup that arrives while the dentry is moving. They are also detached if the daemon
+cannot read their mount table or reach the new path.
 
 ## Tests
 
-`tests/reproducers/programs/lookup_during_remote_rename_detaches_mounts.py` passes. All ten cases of
-`test_a_use_of_the_old_name_during_a_rename_keeps_the_mounts` failed before, and pass.
-`test_a_statvfs_of_the_old_name_is_not_interrupted` is an expected failure.
+`tests/reproducers/programs/lookup_during_remote_rename_detaches_mounts.py` passes. All cases of
+`test_a_use_of_the_old_name_during_a_rename_keeps_the_mounts` failed before. Six pass, and those of `statvfs` are expected failures.
 
 ## Cost
 

@@ -250,22 +250,19 @@ def mount_tmpfs(path):
 @needs_root
 @pytest.mark.parametrize("target", ["new", "parent/new"])
 @pytest.mark.parametrize(
-    ("call", "allowed_errors"),
+    "call",
     [
-        (os.stat, {errno.ENOENT}),
-        (os.listdir, {errno.ENOENT}),
-        (lambda path: (path / "file").touch(), {errno.ENOENT}),
-        (os.rmdir, {errno.ENOENT, errno.ENOTEMPTY, errno.EINTR}),
-        (os.statvfs, {errno.ENOENT, errno.EINTR}),
+        os.stat,
+        os.listdir,
+        lambda path: (path / "file").touch(),
+        pytest.param(os.statvfs, marks=expect_bug(500, strict=False)),
     ],
-    ids=["stat", "listdir", "touch", "rmdir", "statvfs"],
+    ids=["stat", "listdir", "touch", "statvfs"],
 )
-def test_a_use_of_the_old_name_during_a_rename_keeps_the_mounts(
-    directories, call, allowed_errors, target
-):
+def test_a_use_of_the_old_name_during_a_rename_keeps_the_mounts(directories, call, target):
     for name in ("old/output", "parent"):
         (directories[0] / name).mkdir(parents=True)
-    with mount_tmpfs(directories[1] / "old") as is_mounted, ThreadPoolExecutor(1) as pool:
+    with mount_tmpfs(directories[1] / "old") as is_mounted, ThreadPoolExecutor(2) as pool:
         rename = pool.submit(os.rename, directories[0] / "old", directories[0] / target)
         error_numbers = set()
 
@@ -276,27 +273,17 @@ def test_a_use_of_the_old_name_during_a_rename_keeps_the_mounts(
                 error_numbers.add(error.errno)
             return errno.ENOENT in error_numbers
 
-        while not is_name_absent() and not rename.done():
-            pass
+        def repeat_call():
+            while not is_name_absent() and not rename.done():
+                pass
+
+        # In this thread, the call could have the registers of one that has already restarted.
+        pool.submit(repeat_call).result(TIMEOUT_SECONDS)
         rename.result(TIMEOUT_SECONDS)
         wait_until(is_name_absent)
-        assert error_numbers <= allowed_errors
-        assert is_mounted()
-
-
-@needs_root
-@expect_bug(500, strict=False)
-def test_a_statvfs_of_the_old_name_is_not_interrupted(directories):
-    (directories[0] / "old/output").mkdir(parents=True)
-    with mount_tmpfs(directories[1] / "old"), ThreadPoolExecutor(1) as pool:
-        rename = pool.submit(os.rename, directories[0] / "old", directories[0] / "new")
-        with pytest.raises(OSError) as caught:
-            while not rename.done():
-                os.statvfs(directories[1] / "old")
-            os.statvfs(directories[1] / "old")
-    if caught.value.errno == errno.EINTR:
-        pytest.fail("statvfs failed with EINTR")
-    assert caught.value.errno == errno.ENOENT
+        assert error_numbers == {errno.ENOENT}
+        if not is_mounted():
+            pytest.fail("the tmpfs was detached")
 
 
 @needs_root

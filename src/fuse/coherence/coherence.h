@@ -193,11 +193,6 @@ class Coherence final : public client::UpperCache {
   Result<bool> check_dentry(Request& request, client::Operation& operation,
                             const client::ChangedEntry& entry);
 
-  // Must succeed before a removal or rename fails with ENOENT, after which the kernel detaches the
-  // mounts beneath that name; see mount_points.cpp.
-  Result<void> prepare_absent_entry_error(Request& request, InodeId parent_id,
-                                          std::string_view name);
-
   // Returns the inode whose state answers the requests that only read `inode_id`. It differs for a
   // readable placeholder; see placeholders.cpp.
   [[nodiscard]] InodeId resolve_placeholder(InodeId inode_id) const;

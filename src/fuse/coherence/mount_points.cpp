@@ -1,17 +1,16 @@
 // Lookups of the old name of a moved directory that has mounts beneath it.
 //
 // If a revalidation does not return the inode of its dentry, the kernel detaches those mounts, even
-// if the dentry has moved meanwhile. Only EINTR and ENOMEM are exempt. So the daemon moves the
-// dentry, returns its inode, and restarts the call at the GETATTR that follows. A call that may
-// send none fails with EINTR.
+// if the dentry has moved meanwhile. So the daemon moves the dentry, returns its inode, and
+// restarts the call at the GETATTR that follows. That fails for a call which may send none.
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
-#include <chrono>
 #include <set>
+#include <utility>
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
@@ -19,9 +18,6 @@
 
 namespace epochfs::fuse {
 namespace {
-
-// The move needs the locks of directories, one of which the caller may hold.
-constexpr Duration kMoveTimeout = std::chrono::seconds(2);
 
 // Whether the call next requests the attributes of a directory that its last name has found.
 bool checks_last_directory(const SystemCall& call) {
@@ -53,13 +49,9 @@ bool is_inner_name(const std::vector<std::string>& paths, std::string_view name)
 // Returns the directory whose dentry the LOOKUP may revalidate, or 0.
 InodeId Coherence::start_revalidation(Request& request, InodeId parent_id, std::string_view name) {
   if (!request.revalidation) {
-    request.revalidation.emplace();
     const InodeId child_id = inodes_.get_dentry_child(parent_id, name);
-    const bool is_certain = inodes_.has_alias(child_id, parent_id, name);
-    if (is_certain || moving_directory_ids_.contains(child_id) ||
-        (walk_count_ != 0 && child_id != 0 && inodes_.find_inode(child_id)->is_directory)) {
-      request.revalidation = Revalidation{child_id, is_certain};
-    }
+    request.revalidation =
+        Revalidation{inodes_.has_alias(child_id, parent_id, name) ? child_id : 0};
   }
   return request.revalidation->directory_id;
 }
@@ -81,43 +73,24 @@ Result<std::optional<EntryReply>> Coherence::keep_mounts(Request& request,
   if (!*revalidation.has_mounts) {
     return std::nullopt;
   }
-  if (!revalidation.move_deadline) {
-    revalidation.move_deadline = runtime_.get_time() + kMoveTimeout;
-    if (revalidation.is_certain) {
-      post_task([this, directory_id, resume = make_resume_task(request)] {
-        update_access(directory_id, resume);
-      });
-      return tl::unexpected(Error{kPostponed});
-    }
-  }
-  const auto refuse_lookup = [=] {
-    PROBE("fuse.revalidation_refused");
-    return make_error(std::errc::interrupted, "directory_id={} is moving", directory_id);
-  };
   ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
-  if (walk_count_ != 0 || moving_directory_ids_.contains(directory_id)) {
-    if (held_own_request_count_ != 0 && call.is_lock_free) {  // The move waits for a lease.
-      revalidation.move_deadline = runtime_.get_time() + kMoveTimeout;
-    }
-    return (call.is_lock_free || call.kind != SystemCallKind::kOutsidePathWalk) &&
-                   runtime_.get_time() < *revalidation.move_deadline
-               ? poll_request(request)
-               : refuse_lookup();
-  }
-  if (inodes_.has_alias(directory_id, parent_id, name)) {
-    return std::nullopt;  // It has no path on this mount.
-  }
-  if (inodes_.get_dentry_child(parent_id, name) == directory_id) {
-    inodes_.remove_name(parent_id, name);
-  }
   ASSIGN_OR_RETURN(const std::vector<std::string> paths, read_paths(request, call));
+  if (!checks_last_directory(call) && !is_inner_name(paths, name)) {
+    return std::nullopt;
+  }
+  if (!std::exchange(request.has_followed_move, true)) {  // Such a call holds no lock.
+    post_task([this, directory_id, resume = make_resume_task(request)] {
+      update_access(directory_id, resume);
+    });
+    return tl::unexpected(Error{kPostponed});
+  }
   const Result<client::InodeView> view = operation.get_access_attributes(directory_id);
   if (!view && view.error().code == client::kWouldBlock) {
     return tl::unexpected(view.error());
   }
-  if (!view || !revalidation.is_certain ||
-      (!checks_last_directory(call) && !is_inner_name(paths, name))) {
-    return refuse_lookup();
+  if (!view || inodes_.has_alias(directory_id, parent_id, name) ||
+      !claim_restart(request, call.registers)) {
+    return std::nullopt;
   }
   PROBE("fuse.revalidation_restarted");
   add_moved_entry(directory_id, name, call);
@@ -125,20 +98,6 @@ Result<std::optional<EntryReply>> Coherence::keep_mounts(Request& request,
   record_lookup(*view);
   invalidate_attributes(directory_id);
   return EntryReply{.child = *view};
-}
-
-Result<void> Coherence::prepare_absent_entry_error(Request& request, InodeId parent_id,
-                                                   std::string_view name) {
-  const InodeId directory_id = start_revalidation(request, parent_id, name);
-  if (directory_id == 0) {
-    return {};
-  }
-  const std::optional<bool> has_mounts = request.revalidation.value().has_mounts;
-  if (!has_mounts) {
-    return find_mounts(request, name);
-  }
-  return *has_mounts ? make_error(std::errc{ESTALE}, "directory_id={} may have moved", directory_id)
-                     : Result<void>();
 }
 
 // A mount table has no inode numbers, so names are compared.

@@ -48,9 +48,7 @@ struct PunchedPart {
 // A LOOKUP that may revalidate the dentry of a directory.
 struct Revalidation {
   InodeId directory_id = 0;  // 0 if it does not.
-  bool is_certain = false;   // Otherwise the dentry may have moved before the request.
   std::optional<bool> has_mounts;
-  std::optional<TimePoint> move_deadline;
 };
 
 // One uninterrupted sleep of a hole punch, as a request for its partial page has observed it.

@@ -156,16 +156,6 @@ void keep_dentry_after_signal(FuseRequest& request, const EntryName& entry) {
   }
 }
 
-Result<void> keep_dentry_after_error(FuseRequest& request, const EntryName& entry,
-                                     Result<void> result) {
-  if (!result && result.error().code == std::errc::no_such_file_or_directory) {
-    RETURN_IF_ERROR(get_adapter(request.handle)
-                        .get_coherence()
-                        .prepare_absent_entry_error(request, entry.parent_id, entry.name));
-  }
-  return result;
-}
-
 template <Result<void> (client::Operation::*Remove)(InodeId, std::string_view)>
 void handle_removal(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   FuseAdapter& adapter = get_adapter(handle);
@@ -179,8 +169,7 @@ void handle_removal(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
         enable_entry_rechecks(request, operation);
         Coherence& coherence = get_adapter(request.handle).get_coherence();
         RETURN_IF_ERROR(coherence.prepare_removal(request, operation, entry.parent_id, entry.name));
-        RETURN_IF_ERROR(keep_dentry_after_error(request, entry,
-                                                (operation.*Remove)(entry.parent_id, entry.name)));
+        RETURN_IF_ERROR((operation.*Remove)(entry.parent_id, entry.name));
         coherence.record_removal(request, entry.parent_id, entry.name);
         return reply_with_success(request);
       });
@@ -199,9 +188,8 @@ Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
   enable_entry_rechecks(request, operation);
   Coherence& coherence = get_adapter(request.handle).get_coherence();
   RETURN_IF_ERROR(coherence.prepare_removal(request, operation, target.parent_id, target.name));
-  RETURN_IF_ERROR(keep_dentry_after_error(
-      request, source,
-      operation.rename_entry(source.parent_id, source.name, target.parent_id, target.name, mode)));
+  RETURN_IF_ERROR(
+      operation.rename_entry(source.parent_id, source.name, target.parent_id, target.name, mode));
   request.reply_to_signal = [=, &coherence, &request] {
     coherence.record_rename(request, source.parent_id, source.name, target.parent_id, target.name,
                             mode == client::RenameMode::kExchange);
