@@ -426,8 +426,10 @@ def test_store_to_an_unread_page_during_its_zeroing_is_kept(shared_cluster, dire
 
 
 fails_with_a_hidden_buffer = pytest.mark.xfail(
-    raises=AssertionError, reason="bug 600: the buffer is hidden"
-)  # Older kernels fault it in.
+    raises=AssertionError,
+    strict=int(os.uname().release.split(".")[0]) >= 7,  # Older kernels may fault it in.
+    reason="bug 600: the buffer is hidden",
+)
 
 
 @pytest.mark.parametrize(
