@@ -237,8 +237,7 @@ void RecallHandler::recall_held_space(ShardId shard_id) {
   std::vector<KeyRange> ranges;
   for (const auto& [inode_id, reservation] : session_.cache.get_page_reservations()) {
     // Pages that hold no grant may still occupy the reservation of the file, which a write needs.
-    if (reservation.total_growth.size_bytes + reservation.overdraft_bytes != 0 &&
-        get_shard_id(inode_id) == shard_id &&
+    if (reservation.total_growth.size_bytes != 0 && get_shard_id(inode_id) == shard_id &&
         space_recall_numbers_.emplace(inode_id, space_recall_count_).second) {
       ranges.push_back(make_object_range(inode_id));
     }

@@ -71,17 +71,6 @@ Result<void> authorize_write(CredentialRights rights, const proto::Access& acces
   return rights.authorize_update({.before = &access, .after = after, .changes_data = true});
 }
 
-// Extensions may use a quarter of the session's credit. The rest is for fills without space.
-bool is_covered_by_overdraft(const Session& session, const ShardCost& growth) {
-  uint64_t total_bytes = growth.space.bytes;
-  for (const auto& [inode_id, reservation] : session.cache.get_page_reservations()) {
-    total_bytes += reservation.overdraft_bytes;
-  }
-  const proto::OverdraftState state = session.grants.get_overdraft_state(growth.shard_id);
-  return (state == proto::OVERDRAFT_AVAILABLE || state == proto::OVERDRAFT_LOW) &&
-         total_bytes <= kStoreOverdraftBytes / 4;
-}
-
 }  // namespace
 
 Result<void> check_file_range(uint64_t offset, uint64_t size_bytes) {
@@ -192,12 +181,11 @@ Result<void> OperationAttempt::adjust_page_reservation(Inode& inode, uint64_t si
   plan.add_pages(file_bytes / kBlockBytes, size_bytes);
   const ShardCost need = plan.get_needed_space();
   if (Result<void> result = wait_for_space({&need, 1}, /*may_block_page_release=*/true); !result) {
-    if (result.error().code != std::errc::no_space_on_device ||
-        !is_covered_by_overdraft(*session_, need)) {
-      return result;
-    }
-    inode.page_reservation->overdraft_bytes += need.space.bytes;
-    return {};
+    // The overdraft covers a store to that page.
+    const proto::OverdraftState state = session_->grants.get_overdraft_state(need.shard_id);
+    const bool is_covered = result.error().code == std::errc::no_space_on_device &&
+                            (state == proto::OVERDRAFT_AVAILABLE || state == proto::OVERDRAFT_LOW);
+    return is_covered ? Result<void>() : result;
   }
   plan.update_pages(session_->grants);
   return {};

@@ -19,9 +19,6 @@ struct PageReservation {
   // The part of `total_growth` that is held in the space grant. The file's own reservation, from
   // fallocate, covers the rest.
   uint64_t held_bytes = 0;
-  // Further growth that extensions on a full file system have made possible. The overdraft covers
-  // it.
-  uint64_t overdraft_bytes = 0;
 };
 
 }  // namespace epochfs::client
