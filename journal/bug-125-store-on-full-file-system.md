@@ -14,13 +14,13 @@ A plain read filled the page without space, and the store preceded its drop.
 
 ## Fix
 
-The write-back of such a store overdraws the shard's allowance, out of the servers' reserve. No store is discarded for
-lack of space:
+The write-back of such a store overdraws the shard's allowance, out of the servers' reserve. No store after a read is discarded
+for lack of space:
 
 - Until a shard has overdrawn 4 MiB, each of its replies gives the session a credit of 4 MiB, which other sessions
   cannot take. A new leader assumes that every session has it.
-- A mount delays a fill without space while 1 MiB of such pages are not yet dropped and written back. Extensions
-  without space may expose another 1 MiB. So it learns of an exhausted overdraft before it can exceed its credit.
+- A mount delays a fill without space while 1 MiB of such pages are not yet dropped and written back.
+  So it learns of an exhausted overdraft before it can exceed its credit.
 - From 2 MiB of overdraft on, it refuses such a fill if `/proc` shows a writable mapping of the page. From 4 MiB on it
   refuses all. Reads alone use no overdraft.
 
@@ -51,3 +51,6 @@ No daemon can avoid both that error and the loss. `filemap_read` copies only fro
 reply unlocks that page. Another thread can then map it and store before an invalidation gets its lock, because
 `fuse_file_mmap` and `fuse_page_mkwrite` send no request (Linux 6.1, fs/fuse/file.c). So each successful read can need
 a page of space, and a disk is finite.
+
+The credit does not bound the pages of a refused `write` ([bug 592](bug-592-stores-beside-refused-writes.md)) or the last
+pages of extended files ([bug 583](bug-583-concurrent-reserved-writes-give-enospc.md)).
