@@ -1,6 +1,6 @@
 # Bug 146: patches and compaction use space that no grant or --disk-limit covers
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -20,7 +20,8 @@ and its temporary space all end at the limit. [Bug 271](bug-271-compaction-fills
 [bug 369](bug-369-overwrites-fill-disk.md) the garbage.
 
 While half of a replica's log budget is not flushed to its store, a leader appends no batch and a follower acknowledges
-none. The window of unacknowledged entries is at most a quarter of that budget, but at least 1 MiB.
+none. The window of unacknowledged entries is at most a quarter of that budget, but at least 1 MiB. A replica that
+receives a snapshot first frees its old data, unless both fit. It had reached 228 of 200 MiB.
 
 ## Failed attempts
 
@@ -36,3 +37,9 @@ log was bounded, and 65 MiB in each run since.
 
 Measuring takes about 5% of one thread. On a small disk, commits wait for the store's flushes. With 8 GiB or more per
 replica, that takes 256 MiB of unflushed log.
+
+## What remains
+
+A step of the collection may take three quarters of the ballast's size even at the limit, and a scan that starts
+meanwhile keeps its inputs. Random overwrites at 88 to 95% usage reached 202 to 205 of 200 MiB, including 25 MiB of
+ballast. `tests/reproducers/core/fsck_during_overwrites_exceeds_disk_limit.py` is the expected failure, and a race.

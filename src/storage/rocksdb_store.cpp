@@ -15,6 +15,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/directory_size.h"
 #include "storage/file.h"
 #include "storage/garbage_collector.h"
 #include "storage/retrying_environment.h"
@@ -309,7 +310,14 @@ class RocksDbStore final : public DiskStore {
     return std::make_shared<RocksDbSnapshot>(database_);
   }
 
-  void erase_all() override { database_->erase_all(); }
+  // A copy of the same size follows, and can arrive before the background collector runs.
+  void erase_all() override {
+    database_->erase_all();
+    if (get_temporary_bytes_ &&
+        measure_allocated_bytes(database_->get_handle().GetName()) > get_temporary_bytes_()) {
+      collect_garbage({.temporary_bytes = get_temporary_bytes_()});
+    }
+  }
 
  private:
   // RocksDB stalls writes by the number of files, by which time their compaction may not fit.

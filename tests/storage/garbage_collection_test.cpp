@@ -162,6 +162,12 @@ TEST_F(OverwriteCollection, BoundsTheGarbageIfTheTablesExceedTheBlobs) {
   overwrite_values();
 }
 
+TEST_F(OverwriteCollection, FreesAnErasedStoreBeforeTheNextWrite) {
+  store_->erase_all();
+  store_.reset();  // Waits for the deletion of obsolete files.
+  EXPECT_LT(measure_allocated_bytes(directory_), kMiB);
+}
+
 TEST(DiskBudget, LogsFitInTheReserve) {
   for (const uint64_t disk_bytes : {400 * kMiB, 10 * kGiB, 4096 * kGiB}) {
     for (const size_t replica_count : {1, 10, 40}) {
