@@ -15,7 +15,8 @@ directory.
 
 ## Fix
 
-A call that waits for the metadata cache needs no object meanwhile.
+A call that waits for the metadata cache needs no object meanwhile. The entries of a grant also obey the request's limit
+on optional records; without that, four writers in four directories reached 73 MiB in place of 57.
 
 ## Tests
 

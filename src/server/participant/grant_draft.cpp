@@ -105,7 +105,7 @@ Key GrantDraft::add_entries(LoadedObject& loaded, const KeyRange& range, uint64_
   std::optional<Key> prefix_end;
   const auto add_entry = [&](const EntryRecord& record) {
     const bool is_full = entry_count >= entry_limit ||
-                         (entry_count >= kSmallDirectoryEntryCount && size_bytes_ >= kTargetBytes);
+                         (entry_count >= kSmallDirectoryEntryCount && size_bytes_ >= target_bytes_);
     // Names with equal hashes share a key, so they stay together.
     if (is_full && record.key != previous_key) {
       prefix_end = record.key;
