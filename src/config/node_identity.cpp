@@ -97,7 +97,11 @@ Result<uint64_t> claim_data_directory(const fs::path& directory, const NodeIdent
                    table.get_integer("disk_bytes", 0, std::numeric_limits<int64_t>::max()));
   ASSIGN_OR_RETURN(const uint64_t disk_bytes, measure_disk_bytes(directory));
   if (disk_bytes <= recorded_bytes + (recorded_bytes / kMinGrowthDivisor)) {
-    return recorded_bytes;
+    // The directory may have moved to a smaller disk. After an error, all three sizes are maximal.
+    std::error_code error;
+    const fs::space_info space = fs::space(directory, error);
+    const uint64_t capacity_bytes = space.capacity - (space.free - space.available);
+    return std::min(recorded_bytes, std::max(capacity_bytes, disk_bytes));
   }
   spdlog::info("disk_bytes has grown from {} to {}", recorded_bytes, disk_bytes);
   // A node must also start on a full disk.

@@ -41,10 +41,18 @@ TEST_F(DataDirectoryClaim, CreatesAPrivateDirectory) {
 }
 
 TEST_F(DataDirectoryClaim, KeepsTheRecordedDiskSpaceWhenLessIsFree) {
-  constexpr uint64_t kDiskBytes = uint64_t{1} << 60U;
-  write_identity_file(1, 0, kDiskBytes);
+  const std::filesystem::space_info space = std::filesystem::space(directory.get_path());
+  const uint64_t disk_bytes = space.available + ((space.capacity - space.free) / 2);
+  write_identity_file(1, 0, disk_bytes);
 
-  EXPECT_EQ(claim_data_directory(directory.get_path(), identity), kDiskBytes);
+  EXPECT_EQ(claim_data_directory(directory.get_path(), identity), disk_bytes);
+}
+
+TEST_F(DataDirectoryClaim, ReturnsAtMostTheSizeOfTheDisk) {
+  write_identity_file(1, 0, uint64_t{1} << 60U);
+
+  EXPECT_LE(claim_data_directory(directory.get_path(), identity).value(),
+            std::filesystem::space(directory.get_path()).capacity);
 }
 
 TEST_F(DataDirectoryClaim, RecordsTheSpaceOfAnEnlargedDisk) {
