@@ -1,6 +1,6 @@
 # Bug 353: a write to a preallocated file starves
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -16,7 +16,7 @@ It loaded every block to learn its length, and each append outdated them.
 
 It asks only for the lengths, and never loads those blocks. After three outdated replies the grant pays for each block
 of unknown length, and the reservation is not consumed. Only after a refusal of that grant does it ask until a reply is
-current. The file system is then full, which ends the appends.
+current.
 
 ## Tests
 
@@ -26,3 +26,8 @@ in `tests/client/reservation_test.cpp` outdates every reply. It failed before th
 ## Cost
 
 If such a block was short or an unlisted hole, its part of the reservation stays charged until a truncation or deletion.
+
+## What remains
+
+On a full file system with a round trip above 1 s, an overwrite of uncached blocks waits until other mounts stop
+changing the file. `OverwriteCompletesBesideOverwritesOnAFullFileSystem` is the expected failure.

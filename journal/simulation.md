@@ -321,12 +321,14 @@ With all fixes, 132,000 new seeds between 61,000,000 and 61,323,999 passed at ae
 
 ## Open failures
 
-| Check | Seed and commit | Symptom | Cause |
+These failures were open in 0.2.0. A seed replays only at its own commit, so directed tests show their state.
+
+| Check, seed and commit | Symptom | State | Directed test |
 |---|---|---|---|
-| Promise checker, one hour at 48 MiB | 6dd348a | `ftruncate` fails with `EIO` after an office cut, and nothing was discarded. The checker's probe then writes to a file, which it reports as a violation of P2. | a0f4f08 fails a shrinking truncation whose reservation has ended, because it cannot tell whether a cropped page was dirty. |
-| `simulate_mounts` | 95978369 at cfb5d4e | `stat` finds a replaced file | Of two concurrent lookups, only the first counted as changing the file. The second was applied first, slept on a page, and set its timeout after the expiry. Fixed only if the first has waited for a lease. |
-| `simulate_mounts` | 4703499 at 7465caa, 1090226321 at 137d903 | `ESTALE` from `open` | It gets two placeholders, probably because the daemon cannot inspect it. |
-| `simulate_mounts` | 4801616 at 7465caa | A store to the page of a failed `write` is lost | A case of docs/posix.md, of which the model excludes only a part. |
-| `simulate` | 90625770 at 137d903 | An operation takes 20 s without a fault | Unknown. That commit still had the [hot names](hot-names.md). |
+| Promise checker, one hour at 48 MiB, 6dd348a | `ftruncate` fails with `EIO` after an office cut, and nothing was discarded | [Bug 56](bug-056-truncation-fails-after-cut.md), fixed | `ATruncationOfCleanPagesSucceedsInTheNextSession` |
+| `simulate_mounts` 95978369 at cfb5d4e | `stat` finds a replaced file after two concurrent lookups | [Bug 71](bug-071-lookups-keep-replaced-name.md), fixed | `NeitherOfTwoLookupsOfAChangedOpenFileGetsATimeout` |
+| `simulate_mounts` 4703499 at 7465caa, 1090226321 at 137d903 | `ESTALE` from an `open` that gets two placeholders, probably because the daemon cannot inspect it | [Bug 72](bug-072-estale-after-second-race.md), partly fixed | None for two placeholders. `test_a_hidden_mkdir_of_a_moved_directory_gets_no_estale` is the expected failure for a hidden caller. |
+| `simulate_mounts` 4801616 at 7465caa | A store to the page of a failed `write` is lost | [Bug 25](bug-025-store-beside-write.md), partly fixed | `ALoadDoesNotShowAKilledCachedWrite`, an expected failure, shows such a page |
+| `simulate` 90625770 at 137d903, which still had the [hot names](hot-names.md) | An operation takes 20 s without a fault | Not diagnosed; see [bug 120](bug-120-lost-wake-up.md) | None. The simulator fails any run with such an operation. |
 
 At cfb5d4e, 1 of 148,600 seeds of the kernel model and 0 of 16,200 of the cluster failed.

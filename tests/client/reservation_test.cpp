@@ -1,4 +1,6 @@
 // What fallocate and reserved pages guarantee on a full file system.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <array>
 #include <set>
@@ -224,6 +226,30 @@ TEST(ReservedAmount, OverwriteCompletesBesideAppendsOnASlowLink) {
   ASSERT_TRUE(is_written);
   EXPECT_EQ(appender.get_attributes("/d/file").value().status.reserved_bytes(),
             kMiB / kBlockBytes * get_block_cost(kBlockBytes).bytes);
+}
+
+// The grant cannot pay for the overwrite, so it needs a reply that is current.
+TEST(ReservedAmount, OverwriteCompletesBesideOverwritesOnAFullFileSystem) {
+  SimulatedCluster cluster({.server_count = 1,
+                            .shard_count = 1,
+                            .edge_count = 0,
+                            .capacity_bytes = 20 * kBlockBytes,
+                            .wan_link = {.latency = 700ms}});
+  TestClient& writer = add_writer(cluster, "/d");
+  const InodeId inode_id = writer.create_file("/d/file", make_content(kMiB + 1)).value();
+  bool is_written = false;
+  cluster.add_client().get_client().run_operation([&](Operation& operation) {
+    is_written = operation.write_data(inode_id, 0, std::string(kMiB, 'x'), {}).has_value();
+  });
+  for (int count = 0; count < 1200 && !is_written; ++count) {
+    writer.get_client().run_operation([inode_id](Operation& operation) {
+      std::ignore = operation.write_data(inode_id, kMiB, "x", {});
+    });
+    cluster.run_for(100ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written) << "bug 353", "bug 353");
+  cluster.run_for(60s);
+  EXPECT_TRUE(is_written);
 }
 
 TEST(ReservedAmount, IsExactlyWhatAnotherMountsShortBlocksAndUnlistedHolesLack) {

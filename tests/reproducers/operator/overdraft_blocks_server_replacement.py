@@ -79,6 +79,8 @@ def check_replacement():
         cluster.run_admin("replace-server", server_id, spares[1][spares[1].index("--listen") + 1])
         print(cluster.run_admin("status", "--wait", "30s", check=False).stdout)
         server = cluster.get_admin_status()["servers"][server_id]
+        for name in cluster.list_nodes("server"):
+            print(name, cluster.read_log(name), sep="\n")
         return Outcome(server["state"] == "removed", f"expected the state 'removed'; got {server}")
 
 
