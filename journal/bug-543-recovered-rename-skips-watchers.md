@@ -18,7 +18,8 @@ A shard records each such change of a watched object until the watchers have ans
 at a time, once the writer's session has ended. A restricted writer may also request a recorded update after it has lost
 its lease.
 
-A call that never returned waits for nobody, so its update completes a few round trips after the session's end.
+A call that never returned waits for nobody, so its update completes a few round trips after the session's end;
+see bug 597.
 
 ## Tests
 

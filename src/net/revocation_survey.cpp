@@ -4,6 +4,7 @@
 #include <future>
 #include <map>
 #include <set>
+#include <thread>
 #include <utility>
 
 #include "runtime/revocation_set.h"
@@ -20,7 +21,7 @@ Result<std::vector<CredentialIds>> query_servers(NetworkNodeOptions options,
                                                  const std::set<std::string>& addresses) {
   options.bulk_thread_count = 1;
   options.adopts_revocations = false;
-  ASSIGN_OR_RETURN(const std::unique_ptr<NetworkNode> node, NetworkNode::create(options));
+  ASSIGN_OR_RETURN(std::unique_ptr<NetworkNode> node, NetworkNode::create(options));
   ThreadedRuntime& runtime = node->create_runtime(0);
   std::vector<CredentialIds> lists;
   std::map<std::string, std::unique_ptr<Connection>> connections;
@@ -52,7 +53,10 @@ Result<std::vector<CredentialIds>> query_servers(NetworkNodeOptions options,
     }
   });
   future.wait_for(kSurveyTimeout);
-  node->stop();
+  runtime.run_serialized([&] { connections.clear(); });
+  // The destructor of a node waits for its name lookups, which cannot be cancelled.
+  thread_local std::jthread cleanup_thread;
+  cleanup_thread = std::jthread([node = std::move(node)]() mutable { node.reset(); });
   return lists;
 }
 
