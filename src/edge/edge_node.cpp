@@ -138,8 +138,7 @@ class EdgeService final : public EdgeNode {
     if (store_.find_log(key) == nullptr) {
       RETURN_IF_ERROR(check_capacity(0));
     }
-    SessionLog& log = store_.find_or_create_log(key);
-    EpochStore::advance_history_position(log, request.history_position());
+    SessionLog& log = store_.attach_log(key, request.history_position());
     store_.lift_fence(log, request.refuted_fence_id());
     peer.attached_log = &log;
     ++log.connection_count;

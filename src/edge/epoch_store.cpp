@@ -59,6 +59,17 @@ SessionLog& EpochStore::find_or_create_log(SessionLogKey key) {
   return entry->second;
 }
 
+SessionLog& EpochStore::attach_log(SessionLogKey key, const proto::HistoryPosition& position) {
+  const auto [entry, is_new] = logs_.try_emplace(key, SessionLog{.key = key});
+  SessionLog& log = entry->second;
+  const bool had_position = log.history_position.has_value();
+  advance_history_position(log, position);
+  if (is_new || log.history_position.has_value() != had_position) {
+    write_state(log);
+  }
+  return log;
+}
+
 bool EpochStore::has_capacity(uint64_t change_set_bytes) const {
   return !options_.is_disk_full() &&
          live_bytes_ + change_set_bytes + kRecordOverheadBytes <= options_.capacity_bytes;

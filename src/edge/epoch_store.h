@@ -71,6 +71,8 @@ class EpochStore {
   // A result stays valid until the next sync completes, or while it has connections.
   [[nodiscard]] SessionLog* find_log(SessionLogKey key);
   [[nodiscard]] SessionLog& find_or_create_log(SessionLogKey key);
+  // The same, and stores the first history position, which shows that the client was attached.
+  SessionLog& attach_log(SessionLogKey key, const proto::HistoryPosition& position);
 
   [[nodiscard]] uint64_t get_stored_bytes() const { return live_bytes_; }
   // Returns whether an epoch of this size fits.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/kcmp.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -50,16 +51,47 @@ std::optional<bool> is_descriptor_of_file(int descriptor, const MountedFile& fil
          status.stx_ino == file.inode_id;
 }
 
-// The main thread has no descriptors after pthread_exit.
-pid_t find_live_thread(pid_t process_id) {
+// Returns a thread for each descriptor table. The main thread has none after pthread_exit.
+std::vector<pid_t> list_table_owners(pid_t process_id) {
+  std::vector<pid_t> thread_ids;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(system::get_thread_path(process_id, ".."), error);
        entry != end(entry); entry.increment(error)) {
-    if (const pid_t thread_id = std::stoi(entry->path().filename()); has_address_space(thread_id)) {
-      return thread_id;
+    const pid_t thread_id = std::stoi(entry->path().filename());
+    const auto shares_table = [&](pid_t other_id) {
+      return syscall(SYS_kcmp, thread_id, other_id, KCMP_FILES, 0, 0) <= 0;
+    };
+    if (std::ranges::none_of(thread_ids, shares_table) && has_address_space(thread_id)) {
+      thread_ids.push_back(thread_id);
     }
   }
-  return process_id;
+  return thread_ids;
+}
+
+// Reads fdinfo, because a stat of a descriptor could wait for its file system.
+std::optional<std::vector<int>> list_thread_descriptors(pid_t thread_id, const MountedFile& file) {
+  std::vector<int> descriptors;
+  const std::string inode_number = std::to_string(file.inode_id);
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(system::get_thread_path(thread_id, "fdinfo"),
+                                                 error);
+       entry != end(entry); entry.increment(error)) {
+    std::ifstream fields(entry->path());
+    std::string mount_id;
+    for (std::string field, value; fields >> field >> value;) {
+      if (field == "flags:" && (std::stoi(value, nullptr, 8) & O_PATH) != 0) {
+        break;
+      }
+      if (field == "mnt_id:") {
+        mount_id = value;
+      } else if (field == "ino:" && value == inode_number &&
+                 may_be_mount_of_device(thread_id, mount_id, file.device_number)) {
+        descriptors.push_back(std::stoi(entry->path().filename()));
+        break;
+      }
+    }
+  }
+  return error == std::errc::permission_denied ? std::nullopt : std::optional(descriptors);
 }
 
 }  // namespace
@@ -71,28 +103,15 @@ std::optional<pid_t> find_opener(pid_t thread_id, const MountedFile& file) {
              : std::nullopt;
 }
 
-// Reads fdinfo, because a stat of a descriptor could wait for its file system.
 std::optional<std::vector<int>> list_descriptors(pid_t process_id, const MountedFile& file) {
-  std::vector<int> descriptors;
-  const pid_t thread_id = find_live_thread(process_id);
-  const std::string inode_number = std::to_string(file.inode_id);
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(system::get_thread_path(thread_id, "fdinfo"),
-                                                 error);
-       entry != end(entry); entry.increment(error)) {
-    std::ifstream fields(entry->path());
-    std::string mount_id;
-    for (std::string field, value; fields >> field >> value;) {
-      if (field == "mnt_id:") {
-        mount_id = value;
-      } else if (field == "ino:" && value == inode_number &&
-                 may_be_mount_of_device(thread_id, mount_id, file.device_number)) {
-        descriptors.push_back(std::stoi(entry->path().filename()));
-        break;
-      }
+  const std::vector<pid_t> thread_ids = list_table_owners(process_id);
+  auto descriptors = list_thread_descriptors(thread_ids.empty() ? process_id : thread_ids[0], file);
+  for (size_t index = 1; descriptors && index < thread_ids.size(); ++index) {
+    if (list_thread_descriptors(thread_ids[index], file) != std::vector<int>()) {
+      descriptors->push_back(-1);  // No probe can duplicate or exclude it.
     }
   }
-  return error == std::errc::permission_denied ? std::nullopt : std::optional(descriptors);
+  return descriptors;
 }
 
 std::vector<FileDescriptor> probe_candidates(HandleCandidates& candidates) {
