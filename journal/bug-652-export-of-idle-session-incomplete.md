@@ -23,4 +23,4 @@ run with it.
 
 ## Cost
 
-None.
+One sync of the edge's log per session.

@@ -145,6 +145,7 @@ class EdgeService final : public EdgeNode {
     log.sealed_sequence =
         std::min(log.sealed_sequence.value_or(UINT64_MAX), request.sealed_sequence());
     store_.advance_watermark(log, request.committed_sequence());
+    store_.sync_changes([] {});
     return {};
   }
 
