@@ -35,20 +35,6 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   }
   compare_attributes(operation, inode_id);
   Result<uint64_t> result = operation.write_data(inode_id, range.begin, data, options);
-  // A store would find the pages of a refused write valid and without space, so they are dropped
-  // before the reply.
-  if (!result && result.error().code == std::errc::no_space_on_device &&
-      request.kind == RequestKind::kCachedWrite) {
-    const std::optional<ByteRange> page = find_locked_page(request);
-    const ByteRange whole_pages{range.begin, page ? page->begin : range.end};
-    if (whole_pages.begin < whole_pages.end && !std::exchange(request.excludes_fills, true)) {
-      request.is_loading = true;
-      request.has_absent_page = page.has_value();
-      drop_pages(inode_id, whole_pages, make_resume_task(request));
-      start_page_job(inode_id);
-      return tl::unexpected(Error{kPostponed});
-    }
-  }
   request.is_pending =
       request.kind == RequestKind::kCachedWrite && operation.get_pending_mutation() != nullptr;
   request.is_loading = !result && !operation.depends_on_other_clients();
