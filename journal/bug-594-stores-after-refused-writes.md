@@ -1,6 +1,6 @@
 # Bug 594: stores after a refused write are discarded
 
-Status: fixed.
+Status: open.
 
 Found by an independent tester (a model).
 
@@ -11,17 +11,17 @@ mount gave `EIO`.
 
 ## Cause
 
-The whole pages of a cached write are valid before its request, and were dropped only after the reply.
+The whole pages of a cached write are valid before its request, and are dropped only after the reply.
 
-## Fix
+## Failed attempt
 
-They are dropped first. The write then asks for space again, and no page is filled until its reply.
+They were dropped first, and the write then asked for space again. That lost saved data (bug 655), and was undone.
 
 ## Tests
 
 `tests/reproducers/programs/stores_after_refused_writes_exceed_overdraft.py` failed in three of three runs for the tester,
-and passed in each run with the fix.
+and is an expected failure.
 
 ## Cost
 
-Such a write takes twice the round trips to fail.
+None.
