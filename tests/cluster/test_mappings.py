@@ -18,11 +18,12 @@ from posix_support import expect_errno
 
 PAGE_BYTES = mmap.PAGESIZE
 MIB = 1 << 20
+MAP_LOCKED = 0x2000
 
 
 @contextmanager
-def map_file(path):
-    with open(path, "r+b", buffering=0) as file, mmap.mmap(file.fileno(), 0) as mapping:
+def map_file(path, flags=mmap.MAP_SHARED):
+    with open(path, "r+b", buffering=0) as file, mmap.mmap(file.fileno(), 0, flags) as mapping:
         yield mapping
 
 
@@ -158,7 +159,8 @@ def test_sqlite_in_wal_mode_keeps_the_commits_of_two_mounts(directories):
 def test_saving_or_moving_another_file_keeps_the_mapped_pages(shared_cluster, directories):
     (directories[0] / "file").write_bytes(bytes(MIB))
     (directories[0] / "target").mkdir()
-    with map_file(directories[0] / "file") as mapping:
+    # Only the daemon can drop locked pages; the kernel's reclaim cannot.
+    with map_file(directories[0] / "file", mmap.MAP_SHARED | MAP_LOCKED) as mapping:
         assert mapping[:] == bytes(MIB)
         read_count = shared_cluster.get_status(0)["kernel"]["request_counts"]["read"]
         (directories[0] / "other").write_bytes(b"data")
