@@ -43,9 +43,11 @@ build_debug() {
     cmake --build build-debug --parallel "$job_count" --target epochfs "${threaded_tests[@]/%/_test}"
 }
 
-# Runs in the background, on the CPU time that the tests leave idle.
+build_tests_and_releases() {
+  cmake --build build --parallel "$job_count" && scripts/build_releases.sh
+}
+
 build_and_analyze_sanitized() {
-  chrt --idle --pid 0 "$BASHPID"
   build_sanitized && build_debug || return
   local exit_status=0
   /usr/bin/python3 scripts/run_clang_tidy.py build-sanitized "$job_count" || exit_status=$?
@@ -53,11 +55,22 @@ build_and_analyze_sanitized() {
   return "$exit_status"
 }
 
+# Usage: start_background_job COMMAND
+# Runs it on the CPU time that the tests leave idle. With job control the job has its own process
+# group, so an early exit can end all of it.
+start_background_job() {
+  set -m
+  { chrt --idle --pid 0 "$BASHPID" && "$1"; } </dev/null &>build/background.log &
+  background_pid=$!
+  set +m
+  trap 'kill -- "-$background_pid" 2>/dev/null || true' EXIT
+}
+
 finish_background_job() {
   local exit_status=0
   wait "$background_pid" || exit_status=$?
+  trap - EXIT
   cat build/background.log
-  reports+=(build-sanitized/ctest-simulated.xml)
   return "$exit_status"
 }
 
@@ -83,23 +96,20 @@ cluster_count=$((job_count < 8 ? 2 : job_count / 4))
 
 run_check "Format and script linters" scripts/lint.sh
 announce_step "Release build"
-configure_and_build build -DCMAKE_BUILD_TYPE=Release
-announce_step "Builds of earlier releases"
-scripts/build_releases.sh
-# With job control the job has its own process group, so an early exit can end all of it.
-set -m
-build_and_analyze_sanitized </dev/null &>build/background.log &
-background_pid=$!
-set +m
-trap 'kill -- "-$background_pid" 2>/dev/null || true' EXIT
+configure_build build -DCMAKE_BUILD_TYPE=Release
+cmake --build build --parallel "$job_count" --target epochfs
+start_background_job build_tests_and_releases
+run_check "Cluster tests that call sync(2)" run_pytest pytest-sync -m calls_sync
+announce_step "Builds of the tests and of earlier releases"
+finish_background_job
 
+start_background_job build_and_analyze_sanitized
 run_check "Unit and simulation tests" run_ctest build ctest
 run_check "Cluster tests" \
   run_pytest pytest -m "not calls_sync" -n "$((3 * cluster_count / 2))" --dist loadfile
-run_check "Cluster tests that call sync(2)" run_pytest pytest-sync -m calls_sync
 run_check "Reproducers" run_pytest pytest-reproducers tests/reproducers -n "$((3 * cluster_count))"
 run_check "Sanitized builds, clang-tidy, and simulations under ASan and UBSan" finish_background_job
-trap - EXIT
+reports+=(build-sanitized/ctest-simulated.xml)
 run_check "Tests with threads under ASan and UBSan" \
   run_ctest build-sanitized ctest --label-regex "$threaded_labels"
 export TSAN_OPTIONS="suppressions='$PWD/tests/thread_sanitizer.supp'"
