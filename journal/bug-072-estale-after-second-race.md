@@ -35,6 +35,10 @@ Two different reasons, and the calls of hidden callers, still give the error. De
 rejected: the restart waits for leases itself, so two mounts could deadlock. A placeholder for each hidden lookup of a
 moved directory was rejected too, because an `O_PATH` descriptor would keep it.
 
+A hidden root's `open` with `O_TRUNC` can get `ESTALE` from both of its SETATTR requests beside two remote `chmod` calls.
+The kernel model showed that once, under a schedule that no committed seed is known to have. Applying `check_changed_access`
+to the truncation did not help, probably because another request had already recorded the new mode.
+
 ## Tests
 
 Two tests of `tests/cluster/test_repeated_closings.py` failed before, and all pass now.

@@ -267,8 +267,8 @@ void Coherence::watch_announced_write(InodeId inode_id) {
 }
 
 void Coherence::end_announced_write(InodeId inode_id) {
-  if (announced_writes_.erase(inode_id) != 0 && !drains_.empty()) {
-    post_task([this] { review_drains(); });
+  if (announced_writes_.erase(inode_id) != 0) {
+    schedule_drain_review();
   }
 }
 

@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::string_view kUnreadRegisters = "unread";  // Matches no call in claim_restart.
 constexpr Duration kPollInterval = std::chrono::milliseconds(2);
+// Each check_lease adds at most this many concurrent drains, regardless of blocked earlier ones.
+constexpr size_t kParallelDrainCount = 128;
 // A longer interval between two polls may contain a suspend, which stops the kernel's timeouts.
 constexpr Duration kMaxCountedPollInterval = 10 * kPollInterval;
 // The kernel starts a timeout when the requesting thread runs again, and rounds it up. This matters
@@ -322,9 +324,7 @@ void Coherence::update_activity(InodeId inode_id) {
       !activity.erased_page) {
     activities_.erase(inode_id);
   }
-  if (!drains_.empty()) {
-    post_task([this] { review_drains(); });
-  }
+  schedule_drain_review();
 }
 
 // The kernel caches a reply only once the requesting thread runs again, which may be after an
@@ -450,15 +450,28 @@ void Coherence::check_lease() {
   } else if (remaining > Duration::zero()) {
     // The edges can save a store only while the lease allows its write-back.
     PROBE("fuse.lease_ending");
-    for (const InodeId file_id : find_reserved_files({kAllKeys})) {
-      if (!is_draining(file_id, Drain::Phase::kResizes)) {
-        write_back_ranges({make_attribute_range(file_id)}, [] {});
-      }
+    const auto file_ids = std::make_shared<std::vector<InodeId>>(find_reserved_files({kAllKeys}));
+    std::ranges::reverse(*file_ids);
+    for (size_t drain_count = 0; drain_count < kParallelDrainCount; ++drain_count) {
+      drain_next_file(file_ids);
     }
     lease_timer_.start_once(std::min(remaining, write_back_margin_ / 4), [this] { check_lease(); });
   } else {
     PROBE("fuse.lease_lapsed");
     drop_all_caches();
+  }
+}
+
+// Drains `file_ids` one after another, from the last, until the lease is renewed or lapses.
+void Coherence::drain_next_file(const std::shared_ptr<std::vector<InodeId>>& file_ids) {
+  while (!file_ids->empty() && is_lease_ending()) {
+    const InodeId file_id = file_ids->back();
+    file_ids->pop_back();
+    if (reserved_ids_.contains(file_id) && !is_draining(file_id, Drain::Phase::kResizes) &&
+        write_back_ranges({make_attribute_range(file_id)},
+                          [this, file_ids] { drain_next_file(file_ids); })) {
+      return;
+    }
   }
 }
 

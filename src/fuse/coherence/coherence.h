@@ -430,6 +430,7 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] Duration begin_lease_timeout();
   [[nodiscard]] bool is_lease_ending() const;
   void check_lease();
+  void drain_next_file(const std::shared_ptr<std::vector<InodeId>>& file_ids);
 
   // recalls.cpp
   void start_invalidation(const std::vector<KeyRange>& ranges, Task on_done);
@@ -438,6 +439,7 @@ class Coherence final : public client::UpperCache {
                          const std::vector<InodeId>& missing_ids);
   void complete_step(uint64_t invalidation_id);
   void review_invalidations();
+  void schedule_drain_review();
   void review_drains();
   [[nodiscard]] bool advance_drain(Drain& drain);
   [[nodiscard]] InodeId find_starved_file(const Drain& drain);
@@ -782,6 +784,7 @@ class Coherence final : public client::UpperCache {
   bool is_trimming_replies_ = false;
   bool is_confirming_replies_ = false;
   bool is_packing_scheduled_ = false;
+  bool is_drain_review_scheduled_ = false;
   Duration max_entry_timeout_{};
   Duration write_back_margin_{};  // No page is reserved during this last part of the lease.
   Duration poll_clock_{};  // Advances only with the polls, so never faster than the kernel's clock.

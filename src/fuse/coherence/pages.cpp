@@ -13,6 +13,7 @@
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
+#include "fuse/coherence/inode_ranges.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -82,11 +83,7 @@ std::optional<ByteRange> Coherence::find_locked_page(const Request& request) con
 }
 
 std::vector<InodeId> Coherence::find_reserved_files(const std::vector<KeyRange>& ranges) const {
-  const Drain drain{.ranges = reserved_ids_.empty() ? std::vector<KeyRange>() : ranges};
-  std::vector<InodeId> file_ids;
-  std::ranges::copy_if(reserved_ids_, std::back_inserter(file_ids),
-                       [&](InodeId file_id) { return drain.contains_inode(file_id); });
-  return file_ids;
+  return find_inode_ids(reserved_ids_, ranges);
 }
 
 // Writes back and drops the pages that are in `range` now. `on_done` is optional.

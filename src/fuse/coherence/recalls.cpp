@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
+#include "fuse/coherence/inode_ranges.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -22,6 +23,8 @@ constexpr Duration kProbeInterval = std::chrono::seconds(1);
 // its buffer, whose page fault on another mount may need the recalled lease.
 constexpr Duration kForeignWaitTimeout = std::chrono::seconds(2);
 constexpr uint32_t kMaxDrainRestartCount = 4;
+// A review visits every file of every drain, so from this file count on, events share reviews.
+constexpr size_t kMinSharedReviewFileCount = 128;
 // After a fill has missed this many leases, the next recall waits for its read. It does so for at
 // most kStarvedReadTimeout, and until the file has had no fill for kReadIdleTimeout.
 constexpr uint8_t kMaxMissedLeaseCount = 2;
@@ -48,8 +51,20 @@ bool Coherence::write_back_ranges(const std::vector<KeyRange>& ranges, Task on_d
     return false;
   }
   drains_.push_back(std::move(drain));
-  post_task([this] { review_drains(); });
+  schedule_drain_review();
   return true;
+}
+
+// A separate review follows the requests that its event has resumed. A shared one may precede them,
+// and the drain then continues at the next event or poll.
+void Coherence::schedule_drain_review() {
+  if (!drains_.empty() && (!std::exchange(is_drain_review_scheduled_, true) ||
+                           reserved_ids_.size() < kMinSharedReviewFileCount)) {
+    post_task([this] {
+      is_drain_review_scheduled_ = false;
+      review_drains();
+    });
+  }
 }
 
 void Coherence::review_drains() {
@@ -67,7 +82,7 @@ void Coherence::review_drains() {
   drains_.erase(drain);
   on_done();
   resume_requests(drain_waiters_);
-  post_task([this] { review_drains(); });
+  schedule_drain_review();
 }
 
 // Returns whether the drain is complete. Its first two phases let the callers that have waited for
@@ -161,7 +176,9 @@ bool Coherence::pass_inode_locks(Drain& drain) {
         drain.locked_ids->insert(file_id);
         kernel_.pass_inode_lock(file_id, [this, file_id, locked_ids = drain.locked_ids] {
           locked_ids->erase(file_id);
-          review_drains();
+          if (locked_ids->size() < kMinSharedReviewFileCount) {
+            review_drains();
+          }
         });
       }
     }
@@ -258,9 +275,8 @@ bool Coherence::drop_reserved_pages(const Drain& drain) {
 }
 
 bool Coherence::has_activity(const Drain& drain, bool Activity::* flag) const {
-  return std::ranges::any_of(activities_, [&](const auto& entry) {
-    return entry.second.*flag && drain.contains_inode(entry.first);
-  });
+  return std::ranges::any_of(find_inode_ids(activities_, drain.ranges),
+                             [&](InodeId inode_id) { return activities_.at(inode_id).*flag; });
 }
 
 bool Coherence::is_draining(InodeId inode_id, Drain::Phase min_phase) const {

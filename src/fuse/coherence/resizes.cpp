@@ -13,6 +13,7 @@
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
+#include "fuse/coherence/inode_ranges.h"
 #include "fuse/process/thread_status.h"
 #include "fuse/transport/thread_state.h"
 #include "system/thread_files.h"
@@ -144,9 +145,7 @@ void Coherence::end_locked_resize(InodeId inode_id) {
   }
   resized_file_ids_.erase(entry->second.thread_id);
   locked_resizes_.erase(entry);
-  if (!drains_.empty()) {
-    post_task([this] { review_drains(); });
-  }
+  schedule_drain_review();
 }
 
 // Ends the locked resize of the file, if it has one, once its call has released the inode's lock.
@@ -303,8 +302,9 @@ Result<void> Coherence::prepare_extension(Request& request, client::Operation& o
 bool Coherence::pass_resizes(Drain& drain) {
   bool is_complete = true;
   for (Resizes* resizes : {&locked_resizes_, &refresh_resizes_, &announced_writes_}) {
-    for (auto& [inode_id, resize] : *resizes) {
-      if (!drain.contains_inode(inode_id) || resize.stall_sequence > drain.start_sequence ||
+    for (const InodeId inode_id : find_inode_ids(*resizes, drain.ranges)) {
+      const Resize& resize = resizes->at(inode_id);
+      if (resize.stall_sequence > drain.start_sequence ||
           (drain.phase == Drain::Phase::kResizes && resize.sequence > drain.start_sequence) ||
           !admit_page_requests(drain, inode_id)) {
         continue;
