@@ -154,7 +154,7 @@ void Coherence::finish_request(Request& request, std::errc code) {
     std::erase(activities_.at(request.file_id).held_requests, request.shared_from_this());
   }
   if (request.kind == RequestKind::kCachedWrite &&
-      (!request.is_written || request.has_skipped_pages)) {
+      (!request.is_written || request.has_skipped_pages || request.short_write_bytes)) {
     // A mapping keeps even the pages of a WRITE that has failed.
     drop_pages(request.file_id, request.range, nullptr);
     activities_.at(request.file_id).has_wrong_pages = true;

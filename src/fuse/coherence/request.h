@@ -76,6 +76,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   uint64_t refusal_sequence = 0;      // See reserve_fill.
   uint64_t refreshed_size_bytes = 0;  // The size of the last refresh or raise_size for it.
   uint64_t append_end_offset = 0;     // Of this direct WRITE, if it was appended beyond its offset.
+  std::optional<uint64_t> short_write_bytes;  // Set if only a prefix of this WRITE is applied.
   // Stores below this offset may be queued behind this truncation, and have lost their session.
   uint64_t lost_stores_end_offset = 0;
   // See Coherence::resolve_truncation_size.

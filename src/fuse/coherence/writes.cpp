@@ -12,7 +12,9 @@ namespace epochfs::fuse {
 Result<void> Coherence::write_data(Request& request, client::Operation& operation,
                                    std::string_view data, client::WriteOptions options) {
   const InodeId inode_id = request.file_id;
-  const ByteRange& range = request.range;
+  const std::string_view applied_data =
+      data.substr(0, request.short_write_bytes.value_or(data.size()));
+  const ByteRange range{request.range.begin, request.range.begin + applied_data.size()};
   KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode == nullptr) {
     return make_error(std::errc{ESTALE}, "the kernel has forgotten inode_id={}", inode_id);
@@ -34,7 +36,19 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
                         : prepare_direct_write(request, *inode, options.is_append));
   }
   compare_attributes(operation, inode_id);
-  Result<uint64_t> result = operation.write_data(inode_id, range.begin, data, options);
+  Result<uint64_t> result = operation.write_data(inode_id, range.begin, applied_data, options);
+  // The write-back of a dirty page applies the data below the kernel's size even after an error.
+  // Restoring the previous bytes would undo stores, so that part is retried as a short write.
+  if (const uint64_t size_bytes = inode->reported.size_bytes;
+      !result && result.error().code == std::errc::no_space_on_device &&
+      request.kind == RequestKind::kCachedWrite && !options.is_append && range.begin < size_bytes &&
+      size_bytes < range.end) {
+    PROBE("fuse.refused_write_shortened");
+    request.short_write_bytes = size_bytes - range.begin;
+    request.is_loading = true;
+    post_task(make_resume_task(request));
+    return tl::unexpected(Error{kPostponed});
+  }
   request.is_pending =
       request.kind == RequestKind::kCachedWrite && operation.get_pending_mutation() != nullptr;
   request.is_loading = !result && !operation.depends_on_other_clients();

@@ -76,7 +76,7 @@ struct DataWriter {
     if (needs_save) {
       RETURN_IF_ERROR(operation.save_mutations());
     }
-    fuse_reply_write(request.handle, request.data.size());
+    fuse_reply_write(request.handle, request.short_write_bytes.value_or(request.data.size()));
     return {};
   }
 

@@ -199,8 +199,10 @@ Result<void> write_directly(const File& file, uint64_t offset, std::string_view 
 }
 
 // fuse_fill_write_pages and fuse_send_write_pages: the data is in the cache before the WRITE is
-// sent. A partial page without valid data stays locked, and ends the request. Returns its size.
-Result<uint64_t> write_through_pages(const File& file, uint64_t offset, std::string_view data) {
+// sent. A partial page without valid data stays locked, and ends the request. Adds the count of the
+// reply to `written_bytes`. A short count ends the call, and the program's next one gets ENOSPC.
+Result<void> write_through_pages(const File& file, uint64_t offset, std::string_view data,
+                                 uint64_t& written_bytes) {
   Inode& inode = file.get_inode();
   std::vector<PagePointer> pages;
   uint64_t size_bytes = 0;
@@ -225,17 +227,24 @@ Result<uint64_t> write_through_pages(const File& file, uint64_t offset, std::str
         write(operations, request);
       });
   const bool was_sent = std::exchange(inode.has_sent_write, false);
+  const uint64_t applied_bytes = reply ? reply->data.size() : 0;
   for (const PagePointer& page : pages) {
+    const bool is_applied =
+        applied_bytes == size_bytes || (page->index + 1) * kPageBytes <= offset + applied_bytes;
     page->has_withdrawn_write = !was_sent;
-    page->is_valid = page->is_valid && reply;
-    if (std::exchange(page->is_being_written, false) && !reply && page->stores) {
+    page->is_valid = page->is_valid && is_applied;
+    if (std::exchange(page->is_being_written, false) && !is_applied && page->stores) {
       page->stores->lacks_lease = true;
     }
   }
   if (is_last_page_locked) {
     pages.back()->is_locked = false;
   }
-  return reply.map([&](const FuseReply&) { return size_bytes; });
+  written_bytes += applied_bytes;
+  if (reply && applied_bytes < size_bytes) {
+    return make_failure(ENOSPC);
+  }
+  return reply.map([](const FuseReply&) {});
 }
 
 bool is_writable(const File& file) { return (file.handle->info.flags & O_ACCMODE) == O_RDWR; }
@@ -373,8 +382,8 @@ Result<void> write_file(const File& file, uint64_t offset, std::string_view data
     thread.system_call = previous_call;
     inode.is_size_unstable = inode.get_size_bytes() < offset + data.size();
     while (result && written_bytes < data.size()) {
-      result = write_through_pages(file, offset + written_bytes, data.substr(written_bytes))
-                   .map([&](uint64_t size_bytes) { written_bytes += size_bytes; });
+      result = write_through_pages(file, offset + written_bytes, data.substr(written_bytes),
+                                   written_bytes);
     }
   }
   inode.has_unannounced_write = false;

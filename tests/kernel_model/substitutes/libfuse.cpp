@@ -39,7 +39,9 @@ int fuse_reply_buf(fuse_req_t request, const char* data, size_t size_bytes) {
   return fuse_reply_err(request, 0);
 }
 
-int fuse_reply_write(fuse_req_t request, size_t /*size_bytes*/) {
+// The size of the reply's `data` is the count.
+int fuse_reply_write(fuse_req_t request, size_t size_bytes) {
+  request->reply.data.resize(size_bytes);
   return fuse_reply_err(request, 0);
 }
 

@@ -1,0 +1,47 @@
+# Bug 651: a write that fails with ENOSPC overwrites saved data
+
+Status: partly fixed.
+
+Found by an independent tester (a model).
+
+## Symptom
+
+On a full file system, a thread stored one byte through a mapping. Its `pwrite` of the rest of that page, which also
+extended the file, returned `ENOSPC`. Another mount then read 4,095 bytes of that write.
+
+## Cause
+
+`fuse_fill_write_pages` copies the data into the cached pages before it sends the WRITE. The daemon drops the pages of a
+refused write, which writes back each one that an earlier store has dirtied.
+
+## Fix
+
+After `ENOSPC`, a cached WRITE that crosses the end of the file is retried with its part below that end, and returns that
+short count. The kernel writes back nothing beyond its size. No write-back is changed, so no store is lost, and the pages
+are dropped after the reply, as after an error.
+
+## What remains
+
+The call still changes bytes beyond its count in a dirty page:
+
+- If the same request also covers a hole for which there is no space.
+- By the code, if the write fails for another reason than space. That was not reproduced.
+
+## Failed attempts
+
+A first version shortened a write only after an actual write-back. It needed the early drop of pages that caused
+[bug 655](bug-655-refused-write-erases-remote-write.md).
+
+Restoring the file's bytes in the write-back, as for a misplaced append, was rejected without a run. The copy has already
+overwritten the unsaved stores in its range, so that would silently undo them. A complete fix must write the pages back
+before the copy, at the GETXATTR that announces each write. That was not tried.
+
+## Tests
+
+`tests/reproducers/programs/refused_write_overwrites_saved_data.py` fails without the fix and passes with it. It required
+`ENOSPC`; it now also accepts a short count, and compares the whole file with that count and the store. With
+`--after-hole` it is the expected failure. The kernel model now applies the count of a cached WRITE's reply.
+
+## Cost
+
+Such a write makes one more attempt, and returns a short count even if no page is dirty. Other writes are unchanged.
