@@ -384,8 +384,12 @@ bool RecordingProcess::truncate_descriptor(Descriptor& descriptor, uint64_t cell
   const uint64_t refusal_count = get_probe_counter("fuse.write_rollback_refused");
   Result<void> result = truncate_file(descriptor.file, cell_count * kCellBytes);
   if (get_error(result) == ESTALE && machine_.scheduler.get_current_thread().is_hidden &&
-      get_probe_counter("fuse.write_rollback_refused") != refusal_count) {
+      get_probe_counter("fuse.write_rollback_refused") != refusal_count &&
+      !mount_.has_failed_since(descriptor.open_instant)) {
     PROBE("check.excluded_truncation");
+    call.writes.clear();
+    // See check_refused_truncation.
+    call.reads = {{{Kind::kExistence, call.inode_id, kAnyValue}, 0}};
     result.error().message = kAmbiguousWriteMessage;
   }
   descriptor.has_unsaved_writes |= result.has_value();
