@@ -1,6 +1,6 @@
 # Bug 535: a temporary name blocks the root of a mount without root
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -26,7 +26,8 @@ The daemon cannot keep a descriptor of that directory, which would make `umount`
 ## Tests
 
 `tests/reproducers/mount/temporary_name_blocks_root.py`: neither the renames nor the links ended within 60 s before. The
-script now passes in 14 s.
+script now usually passes in 14 s. In one run at a load average of 200, the 80 renames did not end within 60 s, although
+the links did. The cause is unknown, so the script is a `race`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Bug 567: a `link` beside page faults stalls a recall
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -22,6 +22,11 @@ recall restarts only if a write or resize is in progress.
 
 `tests/reproducers/sharing/link_beside_page_fault_stalls_recall.py` passes. Its longest read took 1.1 s, so a recall can still
 wait for one probe.
+
+## What remains
+
+Setting `security.capability` is left out of the fix. An independent tester (a model) saw it stall for 10 s in 8 of 12
+runs. No test shows that.
 
 ## Cost
 

@@ -77,7 +77,6 @@ A second reviewer (a model) read the tests that changed between 14840dc and 144a
 |---|---|
 | `excluded_write`, `excluded_hidden_resize` in the kernel model | Both trust a global probe of the daemon, so they can hide a needless `ESTALE`, or an `EIO` on another file. |
 | The `PageCacheRace` fixture | It runs without watches. |
-| The 3 MiB write of `test_watches.py` | From untouched memory that write takes 68 s. |
 | `unmount_on_full_file_system_drops_saved_writes.py` | No store is discarded, so it does not guard bug 4. |
 | `test_blocked_lookups.py` | The `stat` case of bug 109. |
 | The control that 5caad42 changed | A plain `exec 3<lock` fails too (bug 510). |
@@ -86,3 +85,20 @@ A second reviewer (a model) read the tests that changed between 14840dc and 144a
 A third reviewer (a model) judged two changes of cdd6763 looser, and both were then tightened as it proposed. One old
 `stat` is still an expected failure (bug 537), and the test of a wrong clock allows 250 ms for a round trip.
 `test_blocked_lookups.py` now needs root.
+
+## Replacements after 5698e82
+
+Five independent testers (models) read the changes up to c432cc44. These are weaker:
+
+| Test | What it no longer shows |
+|---|---|
+| `excluded_truncation`, `excluded_fill` in the kernel model | `ESTALE` of a hidden truncation beside any remote resize, and `EIO` beside a killed write |
+| Uses of an old name in `test_watches.py` | `rmdir` has no case, and `statvfs` may detach a mount. |
+| The test of stores during a punch | Its expected failure accepts any assertion, and has no hidden caller. |
+| The test that 2881b324 changed | It sleeps before `msync`. |
+
+`recovered_rename_skips_watchers.py` sleeps for 5 s, which hides bug 597. `fsck_misses_defect_beside_other_shard.py`
+also passes if `fsck` gives no result in time.
+
+`test_saving_or_moving_another_file_keeps_the_mapped_pages` failed once, and then passed 312 times. The probable cause is
+the proactive reclaim of that kernel, so the test now locks its pages. A tester judged that as strict.
