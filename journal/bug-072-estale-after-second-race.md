@@ -44,3 +44,7 @@ to the truncation did not help, probably because another request had already rec
 Two tests of `tests/cluster/test_repeated_closings.py` failed before, and all pass now.
 `test_a_hidden_mkdir_of_a_moved_directory_gets_no_estale` in `tests/cluster/test_callers.py` is an
 expected failure.
+
+## Cost
+
+None is known: the changes only remove restarts.

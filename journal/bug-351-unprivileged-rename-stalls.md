@@ -14,3 +14,7 @@ waited for 1 s, it now passes.
 `tests/reproducers/mount/unprivileged_rename_between_directories_stalls.py` passes. Such a call still waits for 1 s, and for
 the names' timeout while a lookup or change of the mount waits for a cut office. With `--cut-office` the script shows that, as an
 expected failure.
+
+## Cost
+
+The wait of 1 s above.

@@ -17,3 +17,7 @@ See [bug 370](bug-370-idle-priority-process-blocks-recall.md).
 `tests/reproducers/mount/idle_priority_process_blocks_local_chmod.py` failed before the fix, and passed in one run
 with it.
 The fix without root, the remaining case and the variants of the script are those of bug 370.
+
+## Cost
+
+That of bug 370.

@@ -27,3 +27,7 @@ walk from the directory would stop programs that use neither the cut office nor 
 `tests/reproducers/programs/cut_office_stalls_unrelated_directory_renames.py` is an expected failure.
 
 The script passed in one of three later runs, so it is marked as a race.
+
+## Cost
+
+The watcher's kernel can keep the old path after that early answer.

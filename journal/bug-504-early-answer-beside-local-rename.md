@@ -31,3 +31,7 @@ already committed. Excluding that takes a cluster-wide lock, behind which a cut 
 ## Tests
 
 `tests/reproducers/programs/concurrent_renames_leave_old_parent.py` passes. With `--between-directories` it is an expected failure.
+
+## Cost
+
+The remote rename waits longer for a slow watcher. Not measured.

@@ -18,3 +18,7 @@ See [bug 368](bug-368-lost-lock-fails-other-opener.md).
 
 `tests/reproducers/sharing/lost_lock_fails_shell_with_own_descriptor.py` was an expected failure, and passed in one
 run with the fix.
+
+## Cost
+
+That of bug 368.

@@ -22,3 +22,7 @@ The daemon moves each outdated dentry on the path to a temporary name, from the 
 `tests/reproducers/mount/new_session_detaches_mounts_after_rotation.py` passes.
 `test_two_rotations_on_one_path_during_an_expiry_keep_the_mounts` passes too. It also did with the first version, because the
 update of the higher name normally ends first.
+
+## Cost
+
+One lookup per outdated dentry on the path, after a new session. Not measured.
