@@ -26,8 +26,8 @@ The daemon cannot keep a descriptor of that directory, which would make `umount`
 ## Tests
 
 `tests/reproducers/mount/temporary_name_blocks_root.py`: neither the renames nor the links ended within 60 s before. The
-script now usually passes in 14 s. In one run at a load average of 200, the 80 renames did not end within 60 s, although
-the links did. The cause is unknown, so the script is a `race`.
+script passed seven times with the fix, but failed in two full runs of the tests. In the first, the 80 renames did not end
+within 60 s, although the links did. The cause is unknown, so the script is a `race`.
 
 ## Cost
 
