@@ -72,7 +72,8 @@ def run_case():
                 for index in range(PROCESS_COUNT)
             ]
             durations = [cluster.wait_for_caller(caller_id, 90) for caller_id in caller_ids]
-            assert not {None, 255} & set(durations), durations
+            assert 255 not in durations, durations
+            durations = [90 if seconds is None else seconds for seconds in durations]
             if max(durations) > MAX_RENAME_SECONDS:
                 break
         return make_outcome(

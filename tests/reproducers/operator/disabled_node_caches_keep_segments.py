@@ -22,10 +22,14 @@ def run_case():
             output = run_command("du", "-sm", *paths, check=False).stdout
             return [int(line.split()[0]) for line in output.splitlines()]
 
-        for index in range(40):
-            (cluster.get_mount_path(0) / str(index)).write_bytes(os.urandom(1 << 20))
-        cluster.flush_mount(0)
-        require_within(lambda: min(measure_caches_mib()) >= 30, 30, "filled caches", 0.5)
+        def fill_caches():
+            """A cache may skip any data, as it does before its connection is ready."""
+            for _ in range(10):
+                (cluster.get_mount_path(0) / os.urandom(8).hex()).write_bytes(os.urandom(1 << 20))
+            cluster.flush_mount(0)
+            return min(measure_caches_mib()) >= 30
+
+        require_within(fill_caches, 30, "filled caches", 0.5)
         for node, name in CACHE_NAMES.items():
             cluster.command_lines[node].append(f"--{name}={'1MiB' if IS_CONTROL else 0}")
             cluster.restart_node(node)
