@@ -22,6 +22,11 @@ announces the write would have to wait for its space. That was not tried.
 
 `tests/reproducers/programs/stores_beside_refused_writes_exceed_overdraft.py` is the expected failure.
 
+It once ended with an exception in CI, whose output was not kept. The probable cause is its timeout of 50 s for the
+callers. Their write-backs wait for about 1,400 consecutive syncs of the server's log, which take 12 s on a fast disk.
+With 20 ms added to each sync they took 37 s, and with 50 ms the script failed with that exit status. No other
+exception occurred in 72 runs. The timeout is now 350 s, as in the scripts of bugs 518 and 594.
+
 ## Cost
 
 Beyond 4 to 8 MiB of such stores, they are discarded with an error, and the mount needs `epochfs recover`.
