@@ -1,6 +1,6 @@
 # Bug 656: a lost lock beside many descriptors blocks the mount
 
-Status: open.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -12,13 +12,34 @@ descriptors made the next session expire, at a lease of 3 s.
 
 ## Cause
 
-By the code, each mutation or write-back then reads every `fdinfo` of its process on the event loop.
+Each mutation, page fill and write-back read every `fdinfo` of its process and of that process's ancestors on the event loop, once
+for each lost lock.
 
 ## Fix
 
-None was tried yet.
+One scan of a process serves all lost locks. The event loop scans a process only if it has fewer than 256 threads and
+descriptors. Otherwise the request waits for a scan on another thread. Requests share a scan that starts after their arrival, so
+none misses a descriptor that its process has just received.
+
+A write-back does not wait. If no fill or write of this session has verified its handles, it shares one scan of each
+process with the other write-backs.
+
+## What remains
+
+That one scan for write-backs runs on the event loop, as does a scan for a mutation that is replayed in a new session.
+
+While the daemon is stopped beyond its lease, the watchdog still starts a process for each dirty file. The kernel blocks
+each invalidation until the daemon answers its write-back, and has no asynchronous form of it. With a limit on the
+processes, the remaining files would keep serving expired pages.
 
 ## Tests
 
-`tests/reproducers/programs/lost_lock_scan_expires_next_session.py` is an expected failure. It is not strict,
-because the delay depends on the speed of the machine.
+`tests/reproducers/programs/lost_lock_scan_expires_next_session.py` got `EIO` after 17 s before the fix, and passed in 1.8 s.
+In `test_write_backs_share_one_descriptor_scan`, the daemon made 71,922 reads before the fix, and 1,986 with it. With 800 dirty
+mappings, the tester's read took over 12 s before the fix, and 1.2 s with it.
+`test_only_the_descriptor_of_a_lost_lock_makes_a_holder` covers both kinds of scan.
+
+## Cost
+
+While a descriptor with a lost lock is open, each change by a large process still waits for a scan, and for the queued scans of
+other large processes.

@@ -8,7 +8,7 @@ import signal
 import socket
 import subprocess
 import sys
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 from harness import TIMEOUT_SECONDS, is_daemon_stopped, run_epochfs, wait_until
@@ -56,12 +56,23 @@ def lose_inherited_lock(mount, other_mount):
         yield connection
 
 
-def test_only_the_descriptor_of_a_lost_lock_makes_a_holder(start_cluster):
+@contextmanager
+def open_null_descriptors(descriptor_count):
+    with ExitStack() as stack:
+        for _ in range(descriptor_count):
+            stack.enter_context(open(os.devnull))
+        yield
+
+
+# The daemon scans a process with 256 descriptors on another thread.
+@pytest.mark.parametrize("descriptor_count", [0, 300])
+def test_only_the_descriptor_of_a_lost_lock_makes_a_holder(start_cluster, descriptor_count):
     mount, other_mount = start_cluster(**CLUSTER_OPTIONS).mounts
     (mount / "lock").touch()
     with (
         open(mount / "lock", "r+b", buffering=0) as file,
         lose_inherited_lock(mount, other_mount) as connection,
+        open_null_descriptors(descriptor_count),
     ):
         file.write(b"old")
         with mmap.mmap(file.fileno(), 0) as mapping:
@@ -82,6 +93,41 @@ def test_only_the_descriptor_of_a_lost_lock_makes_a_holder(start_cluster):
             with suppress(OSError):
                 os.close(lost_descriptor)
         (mount / "directory").mkdir()
+
+
+def count_read_calls(process_id):
+    with open(f"/proc/{process_id}/io") as file:
+        return int(dict(line.split() for line in file)["syscr:"])
+
+
+def test_write_backs_share_one_descriptor_scan(start_cluster):
+    file_count, descriptor_count = 50, 600
+    mount, other_mount = start_cluster(**CLUSTER_OPTIONS, mount_options="busy_poll=0").mounts
+    daemon_id = get_mount_status(mount)["daemon_pid"]
+    with ExitStack() as stack:
+        stack.enter_context(open_null_descriptors(descriptor_count))
+        mappings = []
+        for index in range(file_count):
+            descriptor = os.open(mount / str(index), os.O_RDWR | os.O_CREAT)
+            stack.callback(os.closerange, descriptor, descriptor + 1)  # Ignores EIO.
+            os.write(descriptor, b"old")
+            mappings.append(stack.enter_context(mmap.mmap(descriptor, 0)))
+        (mount / "leased").touch()
+        for mapping in mappings:
+            mapping[:] = b"new"
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        os.kill(daemon_id, signal.SIGSTOP)
+        try:
+            wait_until(lambda: is_daemon_stopped(daemon_id))
+            (other_mount / "leased").unlink()  # Waits for the expiry.
+            first_count = count_read_calls(daemon_id)
+        finally:
+            os.kill(daemon_id, signal.SIGCONT)
+        for mapping in mappings:
+            with suppress(OSError):
+                mapping.flush()
+        read_count = count_read_calls(daemon_id) - first_count
+    assert read_count < file_count * descriptor_count / 4
 
 
 def test_a_descriptor_on_another_mount_makes_no_holder(start_cluster):

@@ -22,6 +22,7 @@ void ProcessChecks::add_handle(pid_t thread_id, InodeId inode_id, const fuse_fil
 
 void ProcessChecks::handle_new_session() {
   verified_handles_.clear();
+  write_back_check_.reset();
   execution_locks_.restore_locks();
 }
 
@@ -92,13 +93,25 @@ Result<void> ProcessChecks::check_mutation(FuseRequest& request) {
 Result<void> ProcessChecks::check_no_lost_lock(FuseRequest& request,
                                                std::span<const pid_t> thread_ids) {
   FuseAdapter& adapter = get_adapter(request.handle);
-  if (!request.lost_lock_check) {
-    request.lost_lock_check =
+  const bool is_write_back = request.kind == RequestKind::kWriteBack;
+  const bool may_postpone = !request.is_replayed && !is_write_back;
+  std::unique_ptr<LostLockCheck>& check =
+      is_write_back ? write_back_check_ : request.lost_lock_check;
+  if (!check) {
+    check =
         std::make_unique<LostLockCheck>(adapter.get_channel().get_locator().get_device_number());
   }
-  Result<void> result = request.lost_lock_check->check_threads(client_, handles_, thread_ids);
-  HandleCandidates* const candidates = request.lost_lock_check->find_unprobed_candidates();
-  if (candidates == nullptr || request.is_replayed || request.kind == RequestKind::kWriteBack) {
+  Result<void> result = check->check_threads(client_, handles_, thread_ids, may_postpone);
+  if (!result && result.error().code == kPostponed) {
+    scanner_.request_scan(check->get_required_scan(),
+                          [&adapter, held = request.get_pointer()](const DescriptorScan& scan) {
+                            held->lost_lock_check->record_scan(scan);
+                            adapter.get_runner().run_request(held);
+                          });
+    return result;
+  }
+  HandleCandidates* const candidates = may_postpone ? check->find_unprobed_candidates() : nullptr;
+  if (candidates == nullptr) {
     return result;
   }
   const auto probed = std::make_shared<HandleCandidates>(*candidates);
@@ -131,6 +144,11 @@ Result<bool> ProcessChecks::is_mappable_after_lost_lock(FuseRequest& request,
     if (is_read_write_handle(write_handle) && !verified_handles_.contains(write_handle)) {
       thread_ids.push_back(handles_.find_handle(write_handle)->opener_thread_id);
     }
+  }
+  // Unlike those of a fill, its pages accept stores before this check has verified the handles.
+  // Their write-back must not rely on an earlier scan.
+  if (request.kind == RequestKind::kCachedWrite && !thread_ids.empty()) {
+    write_back_check_.reset();
   }
   if (const FileHandle* handle = handles_.find_handle(file_handle);
       handle != nullptr && handle->is_read_write && request.kind == RequestKind::kPageFill) {

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <set>
 #include <span>
 
 #include "client/client.h"
 #include "fuse/handlers/request_runner.h"
 #include "fuse/process/descriptor_prober.h"
+#include "fuse/process/descriptor_scanner.h"
 #include "fuse/process/execution_locks.h"
 #include "fuse/process/handle_table.h"
 #include "fuse/process/lock_waiters.h"
@@ -20,7 +22,10 @@ class ProcessChecks {
  public:
   // The references must outlive this object.
   ProcessChecks(Runtime& runtime, client::Client& client, Kernel& kernel)
-      : client_(client), execution_locks_(runtime, client, handles_), prober_(runtime, kernel) {}
+      : client_(client),
+        execution_locks_(runtime, client, handles_),
+        prober_(runtime, kernel),
+        scanner_(kernel) {}
 
   // `info` is the reply to the OPEN or CREATE of `thread_id`.
   void add_handle(pid_t thread_id, InodeId inode_id, const fuse_file_info& info);
@@ -77,9 +82,12 @@ class ProcessChecks {
   ExecutionLocks execution_locks_;
   LockWaiters lock_waiters_;
   DescriptorProber prober_;
+  DescriptorScanner scanner_;
   // The handles whose openers have passed check_no_lost_lock in this session. A write-back relies
   // on that, because an exiting process cannot be probed.
   std::set<uint64_t> verified_handles_;
+  // A write-back scans the other openers on the event loop, so all write-backs share the results.
+  std::unique_ptr<LostLockCheck> write_back_check_;
 };
 
 }  // namespace epochfs::fuse

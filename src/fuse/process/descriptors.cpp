@@ -1,5 +1,6 @@
 #include "fuse/process/descriptors.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/kcmp.h>
@@ -52,11 +53,11 @@ std::optional<bool> is_descriptor_of_file(int descriptor, const MountedFile& fil
 }
 
 // Returns a thread for each descriptor table. The main thread has none after pthread_exit.
-std::vector<pid_t> list_table_owners(pid_t process_id) {
+std::vector<pid_t> list_table_owners(pid_t process_id, size_t& entry_budget) {
   std::vector<pid_t> thread_ids;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(system::get_thread_path(process_id, ".."), error);
-       entry != end(entry); entry.increment(error)) {
+       entry != end(entry) && entry_budget != 0; entry.increment(error), --entry_budget) {
     const pid_t thread_id = std::stoi(entry->path().filename());
     const auto shares_table = [&](pid_t other_id) {
       return syscall(SYS_kcmp, thread_id, other_id, KCMP_FILES, 0, 0) <= 0;
@@ -65,18 +66,26 @@ std::vector<pid_t> list_table_owners(pid_t process_id) {
       thread_ids.push_back(thread_id);
     }
   }
-  return thread_ids;
+  return thread_ids.empty() ? std::vector{process_id} : thread_ids;
 }
 
-// Reads fdinfo, because a stat of a descriptor could wait for its file system.
-std::optional<std::vector<int>> list_thread_descriptors(pid_t thread_id, const MountedFile& file) {
-  std::vector<int> descriptors;
-  const std::string inode_number = std::to_string(file.inode_id);
+// Reads fdinfo, because a stat of a descriptor could wait for its file system. Returns nothing if
+// the thread may not be inspected, or if `entry_budget` reaches 0.
+std::optional<std::map<InodeId, std::vector<int>>> list_thread_descriptors(
+    pid_t thread_id, const DescriptorScan& scan, size_t& entry_budget) {
+  const std::filesystem::path directory = system::get_thread_path(thread_id, "fdinfo");
+  std::vector<int> open_descriptors;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(system::get_thread_path(thread_id, "fdinfo"),
-                                                 error);
-       entry != end(entry); entry.increment(error)) {
-    std::ifstream fields(entry->path());
+  for (std::filesystem::directory_iterator entry(directory, error);
+       entry != end(entry) && entry_budget != 0; entry.increment(error), --entry_budget) {
+    open_descriptors.push_back(std::stoi(entry->path().filename()));
+  }
+  if (error == std::errc::permission_denied || entry_budget == 0) {
+    return std::nullopt;
+  }
+  std::map<InodeId, std::vector<int>> descriptors;
+  for (const int descriptor : open_descriptors) {
+    std::ifstream fields(directory / std::to_string(descriptor));
     std::string mount_id;
     for (std::string field, value; fields >> field >> value;) {
       if (field == "flags:" && (std::stoi(value, nullptr, 8) & O_PATH) != 0) {
@@ -84,34 +93,42 @@ std::optional<std::vector<int>> list_thread_descriptors(pid_t thread_id, const M
       }
       if (field == "mnt_id:") {
         mount_id = value;
-      } else if (field == "ino:" && value == inode_number &&
-                 may_be_mount_of_device(thread_id, mount_id, file.device_number)) {
-        descriptors.push_back(std::stoi(entry->path().filename()));
+      } else if (InodeId inode_id = 0;
+                 field == "ino:" && absl::SimpleAtoi(value, &inode_id) &&
+                 scan.descriptors.contains(inode_id) &&
+                 may_be_mount_of_device(thread_id, mount_id, scan.device_number)) {
+        descriptors[inode_id].push_back(descriptor);
         break;
       }
     }
   }
-  return error == std::errc::permission_denied ? std::nullopt : std::optional(descriptors);
+  return descriptors;
+}
+
+std::optional<std::vector<int>> list_descriptors(pid_t process_id, const MountedFile& file) {
+  DescriptorScan scan{process_id, file.device_number, {{file.inode_id, std::nullopt}}};
+  scan_descriptors(scan);
+  return scan.descriptors.at(file.inode_id);
 }
 
 }  // namespace
 
-std::optional<pid_t> find_opener(pid_t thread_id, const MountedFile& file) {
-  const std::optional<ThreadStatus> opener = read_thread_status(thread_id);
-  return opener && list_descriptors(opener->process_id, file) != std::vector<int>()
-             ? std::optional(opener->process_id)
-             : std::nullopt;
-}
-
-std::optional<std::vector<int>> list_descriptors(pid_t process_id, const MountedFile& file) {
-  const std::vector<pid_t> thread_ids = list_table_owners(process_id);
-  auto descriptors = list_thread_descriptors(thread_ids.empty() ? process_id : thread_ids[0], file);
-  for (size_t index = 1; descriptors && index < thread_ids.size(); ++index) {
-    if (list_thread_descriptors(thread_ids[index], file) != std::vector<int>()) {
-      descriptors->push_back(-1);  // No probe can duplicate or exclude it.
+bool scan_descriptors(DescriptorScan& scan, size_t entry_budget) {
+  const std::vector<pid_t> thread_ids = list_table_owners(scan.process_id, entry_budget);
+  for (const pid_t thread_id : thread_ids) {
+    auto table = list_thread_descriptors(thread_id, scan, entry_budget);
+    if (entry_budget == 0) {
+      return false;
+    }
+    for (auto& [inode_id, descriptors] : scan.descriptors) {
+      if (thread_id == thread_ids.front()) {
+        descriptors = table ? std::optional((*table)[inode_id]) : std::nullopt;
+      } else if (descriptors && (!table || table->contains(inode_id))) {
+        descriptors->push_back(-1);  // No probe can duplicate or exclude it.
+      }
     }
   }
-  return descriptors;
+  return true;
 }
 
 std::vector<FileDescriptor> probe_candidates(HandleCandidates& candidates) {

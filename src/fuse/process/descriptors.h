@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -21,20 +22,24 @@ struct MountedFile {
   InodeId inode_id = 0;
 };
 
-// Returns those that may be of `file`, or nothing if the process may not be inspected. Sends no
-// request.
-[[nodiscard]] std::optional<std::vector<int>> list_descriptors(pid_t process_id,
-                                                               const MountedFile& file);
+// The descriptors that one process may have of some files.
+struct DescriptorScan {
+  pid_t process_id = 0;
+  dev_t device_number = 0;
+  // The keys are the input. Each value is absent if the process may not be inspected.
+  std::map<InodeId, std::optional<std::vector<int>>> descriptors;
+};
 
-// Returns the process of a thread that has opened `file`, unless it has exited or closed the file.
-[[nodiscard]] std::optional<pid_t> find_opener(pid_t thread_id, const MountedFile& file);
+// Fills the values of `scan.descriptors`, and sends no request. Returns false, with incomplete
+// values, if the process has at least `entry_budget` threads and descriptors.
+bool scan_descriptors(DescriptorScan& scan, size_t entry_budget = SIZE_MAX);
 
 // The descriptors of one process that may have one FUSE handle.
 struct HandleCandidates {
   pid_t process_id = 0;
   MountedFile file;
   uint64_t file_handle = 0;
-  std::optional<std::vector<int>> descriptors;  // Initially the result of list_descriptors.
+  std::optional<std::vector<int>> descriptors;  // Initially the result of scan_descriptors.
   bool is_probed = false;
 };
 
