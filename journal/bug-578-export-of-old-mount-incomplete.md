@@ -14,7 +14,8 @@ A regression of the fix of bug 549. An edge reports a log only if its client has
 
 ## Fix
 
-The majority of logs is required only for clients from 0.3.0 on.
+An edge also reports a log that has an epoch or a watermark. A first fix required the majority of logs only for clients from
+0.3.0 on, which left bug 549 open for older ones.
 
 ## Tests
 
@@ -23,4 +24,4 @@ with it.
 
 ## Cost
 
-Bug 549 remains for the sessions of older mounts.
+See bug 549.

@@ -250,7 +250,8 @@ class EdgeService final : public EdgeNode {
       for (proto::EdgeEpoch& epoch : store_.read_epochs(*log, after_sequence)) {
         *reply.add_epochs() = std::move(epoch);
       }
-      reply.set_was_attached(log->history_position.has_value());
+      // A client before 0.3.0 sends no position. A fence alone creates a log without a sequence.
+      reply.set_was_attached(log->history_position || log->get_end_sequence() != 0);
       if (log->history_position) {
         *reply.mutable_history_position() = *log->history_position;
       }

@@ -5,8 +5,7 @@
 namespace epochfs::server {
 
 EdgeQuorumCounter::EdgeQuorumCounter(const proto::SessionRecord& session,
-                                     const RevocationSet& revocations)
-    : is_old_client_(session.edge_credential_ids().empty()) {
+                                     const RevocationSet& revocations) {
   for (const uint64_t credential_id : session.edge_credential_ids()) {
     expected_ids_.push_back(revocations.is_revoked(credential_id) ? 0 : credential_id);
   }

@@ -52,9 +52,7 @@ class EdgeQuorumCounter {
   bool add_answer(size_t edge_index, const EdgeAnswer& answer);
   [[nodiscard]] bool has_quorum() const;
   // Without one, all copies of a saved epoch may have been on disks that were emptied.
-  [[nodiscard]] bool has_majority_of_logs() const {
-    return is_old_client_ || 2 * log_count_ > expected_ids_.size();
-  }
+  [[nodiscard]] bool has_majority_of_logs() const { return 2 * log_count_ > expected_ids_.size(); }
 
  private:
   std::vector<uint64_t> expected_ids_;                    // By edge index. 0 admits any credential.
@@ -62,7 +60,6 @@ class EdgeQuorumCounter {
   size_t expected_count_ = 0;
   size_t complete_count_ = 0;
   size_t log_count_ = 0;
-  bool is_old_client_;  // An edge cannot distinguish the log of a client before 0.3.0 from a fence.
 };
 
 }  // namespace epochfs::server
