@@ -25,9 +25,12 @@ A mount keeps the list in its state directory (`test_a_remount_refuses_a_revoked
 command first asks all listed addresses, and adopts the ids that at least half of the answers contain. A revoked server
 can therefore neither hide its id nor outvote two members.
 
+`credential revoke` also adds a server's id to a file beside its `--credential`, with the suffix `.revocations`. Each mount and
+command reads that file of its own credential, and needs no member for those ids.
+
 ## What remains
 
-A new mount or a command trusts a revoked server if no member answers within 3 s of its start, or if most answers are
+A new mount or a command without that file trusts a revoked server if no member answers within 3 s of its start, or if most answers are
 from revoked servers. It must work with one running server, and has no other source of the list.
 `test_a_command_refuses_a_revoked_server_at_a_listed_address` has that case as an expected failure. Edges of older
 releases accept a revoked server.
@@ -36,7 +39,8 @@ releases accept a revoked server.
 
 `test_credential_of_a_removed_server_can_be_revoked` in `tests/cluster/test_revocation.py` fails on 0.2.0
 and passes now. `RevokedServerLosesItsConnectionsAndGetsNoNewOne` in `tests/net` passes.
-`test_a_command_refuses_a_revoked_server_at_a_listed_address` failed without the survey, and passes.
+`test_a_command_refuses_a_revoked_server_at_a_listed_address` failed without the survey, and passes. In its case with the file, a new
+mount took the revoked server's answers before the fix, and now refuses it.
 
 ## Cost
 

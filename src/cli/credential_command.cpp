@@ -10,6 +10,7 @@
 #include "config/cluster_config.h"
 #include "model/cluster_map.h"
 #include "net/certificate_authority.h"
+#include "net/revocation_survey.h"
 
 namespace epochfs::cli {
 namespace {
@@ -191,6 +192,16 @@ Result<void> revoke_credential(const RevokeOptions& options) {
   revoked_ids.insert(options.credential_id);
   RETURN_IF_ERROR(admin::send_revocations(*connection, revoked_ids));
   RETURN_IF_ERROR(authority.record_revocation(options.credential_id));
+  if (revoked->role() == proto::ROLE_SERVER) {
+    if (const auto result =
+            net::store_local_revocations(options.credential_path, {options.credential_id});
+        !result) {
+      fmt::print(stderr,
+                 "epochfs: warning: commands with this --credential refuse the server only while a "
+                 "member answers: {}\n",
+                 result.error().message);
+    }
+  }
   RETURN_IF_ERROR(admin::wait_for_revocation(*connection, options.credential_id));
   fmt::print("Revoked credential {} of {:?}.\n", options.credential_id, revoked->name());
   return {};

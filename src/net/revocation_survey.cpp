@@ -7,6 +7,7 @@
 #include <thread>
 #include <utility>
 
+#include "net/revocation_registry.h"
 #include "runtime/revocation_set.h"
 
 namespace epochfs::net {
@@ -60,7 +61,22 @@ Result<std::vector<CredentialIds>> query_servers(NetworkNodeOptions options,
   return lists;
 }
 
+Result<void> open_local_revocations(const std::filesystem::path& credential_path,
+                                    RevocationRegistry& registry) {
+  return registry.use_file(credential_path.string() + ".revocations");
+}
+
 }  // namespace
+
+Result<void> store_local_revocations(const std::filesystem::path& credential_path,
+                                     const CredentialIds& credential_ids) {
+  RevocationRegistry registry;
+  RETURN_IF_ERROR(open_local_revocations(credential_path, registry));
+  proto::CredentialRevocations revocations;
+  revocations.mutable_credential_ids()->Add(credential_ids.begin(), credential_ids.end());
+  registry.add_revocations(revocations);
+  return registry.store_revocations();
+}
 
 Result<std::unique_ptr<NetworkNode>> create_client_node(
     const NetworkNodeOptions& options, const std::vector<std::string>& server_addresses) {
@@ -69,7 +85,9 @@ Result<std::unique_ptr<NetworkNode>> create_client_node(
     ASSIGN_OR_RETURN(lists,
                      query_servers(options, {server_addresses.begin(), server_addresses.end()}));
   }
-  proto::CredentialRevocations revocations;
+  RevocationRegistry local_registry;
+  RETURN_IF_ERROR(open_local_revocations(options.credential_path, local_registry));
+  proto::CredentialRevocations revocations = local_registry.list_revocations();
   std::map<uint64_t, size_t> report_counts;
   for (const CredentialIds& list : lists) {
     for (const uint64_t credential_id : list) {

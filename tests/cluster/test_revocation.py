@@ -3,10 +3,11 @@
 import json
 import shutil
 import signal
+import subprocess
 
 import pytest
-from harness import list_mount_points, run_epochfs, wait_until
-from test_trust import issue_credential, list_credentials, revoke_credential
+from harness import EPOCHFS, list_mount_points, run_epochfs, wait_until
+from test_trust import issue_credential, list_credentials, revoke_credential, stop_mount
 
 
 def get_cluster_options(cluster, credential="credentials/admin.pem"):
@@ -125,10 +126,37 @@ def test_a_remount_refuses_a_revoked_server(start_cluster):
     assert f"{credential_id} is revoked" in (cluster.directory / "log/mount-0.log").read_text()
 
 
+def get_mount_error(cluster):
+    """Starts a mount with an empty state directory, and returns its log once it has failed."""
+    mount, log_path = cluster.directory / "new-mount", cluster.directory / "log/new-mount.log"
+    mount.mkdir()
+    command = [
+        *(EPOCHFS, "mount", mount, "--foreground", "-o", "connect_timeout=15s"),
+        *("--server", cluster.get_address("server-0")),
+        *("--credential", cluster.directory / "credentials/admin.pem"),
+        *("--state-directory", cluster.directory / "data/new-mount"),
+    ]
+    with open(log_path, "w") as log, subprocess.Popen(command, stderr=log) as process:
+        try:
+            wait_until(lambda: process.poll() is not None or list_mount_points(cluster.directory))
+            if process.poll() is None:
+                raise RevokedCredentialAccepted
+        finally:
+            stop_mount(process)
+    return log_path.read_text()
+
+
 @pytest.mark.parametrize(
-    "is_member_running", [True, expect_acceptance(False, reason="bug 43: no member answers")]
+    "is_member_running, has_local_list",
+    [
+        (True, False),
+        (False, True),
+        expect_acceptance(False, False, reason="bug 43: no source of the revocation is left"),
+    ],
 )
-def test_a_command_refuses_a_revoked_server_at_a_listed_address(start_cluster, is_member_running):
+def test_a_command_refuses_a_revoked_server_at_a_listed_address(
+    start_cluster, is_member_running, has_local_list
+):
     cluster = start_cluster(servers=2, shards=1, replicas=1, edges=0, mounts=0)
     credential_id = list_credentials(cluster.directory / "authority")["server-0"]["credential_id"]
     cluster.run_admin("drain-server", 0)
@@ -143,6 +171,10 @@ def test_a_command_refuses_a_revoked_server_at_a_listed_address(start_cluster, i
     if not is_member_running:
         cluster.kill_node("server-1", signal.SIGTERM)
 
+    if has_local_list:
+        assert f"{credential_id} is revoked" in get_mount_error(cluster)
+        return
+    (cluster.directory / "credentials/admin.pem.revocations").unlink(missing_ok=True)
     for _ in range(10):
         status = json.loads(cluster.run_admin("status", "--json", check=False).stdout)
         if status["servers"][0]["state"] != "removed":
