@@ -24,6 +24,9 @@ mount that got its first map from it takes that of the root shard.
 Each replica's directory has a copy of the map. A server starts with the newest of its maps, and refuses to start if two
 have diverged. The map keeps 128 ids, and all that a member may still need. A disk whose id was dropped counts as diverged.
 
+A map of a release before 0.3.0 has no id. It has diverged if the newer map lacks one of its added servers or removals, or has
+another address for an added server. No release undoes those.
+
 ## Rejected options
 
 Random terms: a generation leaves only 24 bits for the term, and a foreign log with a higher term
@@ -35,6 +38,9 @@ would win elections.
 `MapHistory.DivergesOnlyAfterARestoreOrInAnotherFileSystem` covers the comparison, and
 `MapHistory.ServerRejoinsAfterMoreElectionsThanTheMapNormallyRecords` a member that was down.
 `test_server_refuses_a_replica_of_an_abandoned_history` failed without the copies, and passes.
+`MapHistory.OfAnOlderReleaseDivergesIfItsServersDiffer` covers the maps without an id. In one run with real servers, a restored and
+upgraded cluster accepted the Raft messages of such a server as those of the member with its id, although no file was lost.
+With the comparison it ignored them.
 
 ## Cost
 
@@ -44,5 +50,7 @@ Each election of shard 0 creates a map version, and a file write for each replic
 ## What remains
 
 A history that only releases before 0.3.0 have continued since the backup has no id, so it cannot be told from an old
-disk unless its map version reaches that of the first id. `MapHistory.OfAnOlderReleaseDivergesFromARestoredOne` has that
-case as an expected failure.
+disk unless its map version reaches that of the first id, or its servers differ. What is left is a disk at the address of a
+member, which step 2 of the restore should have replaced. Its map equals that of a member that was down during the upgrade, and a newer log on
+such a member may be the last copy of committed changes. The older releases have stored nothing else that differs.
+`MapHistory.OfAnOlderReleaseDivergesFromARestoredOne` has that case as an expected failure.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 namespace epochfs {
 namespace {
@@ -13,6 +14,23 @@ std::optional<uint64_t> find_origin_id(const proto::ClusterMap& map, uint64_t ve
   const auto next =
       std::ranges::upper_bound(map.origins(), version, {}, &proto::MapOrigin::first_version);
   return next == map.origins().begin() ? std::nullopt : std::optional(std::prev(next)->origin_id());
+}
+
+// No release reuses a server id, changes the address of an added server, or undoes a removal.
+bool extends_server_list(const proto::ClusterMap& newer, const proto::ClusterMap& older) {
+  if (newer.server_addresses_size() < older.server_addresses_size()) {
+    return false;
+  }
+  // The cluster file can change the address of a bootstrap server.
+  for (int server_id = older.server_addresses_size() - 1;
+       std::cmp_greater_equal(server_id, newer.bootstrap_server_count()); --server_id) {
+    if (newer.server_addresses(server_id) != older.server_addresses(server_id)) {
+      return false;
+    }
+  }
+  return std::ranges::all_of(older.removed_server_ids(), [&](uint32_t server_id) {
+    return std::ranges::count(newer.removed_server_ids(), server_id) != 0;
+  });
 }
 
 }  // namespace
@@ -45,6 +63,9 @@ bool may_follow_from(const proto::ClusterMap& map, uint64_t version, uint64_t or
 bool have_diverged(const proto::ClusterMap& map, const proto::ClusterMap& other) {
   const proto::ClusterMap& older = map.version() < other.version() ? map : other;
   const proto::ClusterMap& newer = map.version() < other.version() ? other : map;
+  if (older.origins().empty() && older.version() != 0 && !extends_server_list(newer, older)) {
+    return true;  // A release before 0.3.0 has written `older`.
+  }
   return find_origin_id(newer, older.version()).value_or(0) != get_origin_id(older) ||
          (!older.origins().empty() &&
           find_origin_id(newer, older.origins(0).first_version()) != older.origins(0).origin_id());

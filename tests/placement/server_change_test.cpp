@@ -370,6 +370,27 @@ TEST(MapHistory, OfAnOlderReleaseDivergesFromARestoredOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected(3)) << "bug 205", "bug 205");
 }
 
+TEST(MapHistory, OfAnOlderReleaseDivergesIfItsServersDiffer) {
+  proto::ClusterMap abandoned;
+  abandoned.set_version(3);
+  abandoned.set_bootstrap_server_count(1);
+  proto::ClusterMap restored = abandoned;
+  add_map_origin(restored, 10);
+  abandoned.add_server_addresses("bootstrap:1");
+  restored.add_server_addresses("moved:1");
+  EXPECT_FALSE(have_diverged(restored, abandoned));
+  abandoned.add_server_addresses("added:1");
+  EXPECT_TRUE(have_diverged(restored, abandoned));
+  restored.add_server_addresses("other:1");
+  EXPECT_TRUE(have_diverged(abandoned, restored));
+  restored.set_server_addresses(1, "added:1");
+  restored.add_server_addresses("later:1");
+  restored.add_removed_server_ids(1);
+  EXPECT_FALSE(have_diverged(abandoned, restored));
+  abandoned.add_removed_server_ids(0);
+  EXPECT_TRUE(have_diverged(restored, abandoned));
+}
+
 TEST(MapHistory, DivergesOnlyAfterARestoreOrInAnotherFileSystem) {
   proto::ClusterMap backup;
   proto::ClusterMap other;
