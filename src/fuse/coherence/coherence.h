@@ -293,6 +293,8 @@ class Coherence final : public client::UpperCache {
     absl::btree_set<uint64_t> earlier_ids;   // They may still have work that this one relies on.
     uint32_t pending_count = 0;              // Steps that no request can block for long.
     absl::btree_set<InodeId> directory_ids;  // With an incomplete expiry of names.
+    // The directories in which it expires a name that has a timeout.
+    absl::btree_set<InodeId> stale_directory_ids;
     TimePoint progress_time;
   };
 
