@@ -27,9 +27,18 @@ For a restore onto new machines, every `credential revoke` repeats all revocatio
 
 A restore that loses every such file needs the documented `credential revoke`. Without `--config`,
 `credential list` shows only what the authority has recorded. The servers then have exactly the state of the backup,
-so no server-side fix exists. Refusing to start without the file would break every restore onto new machines. Adopting
+so no server-side fix exists. Adopting
 the lists of mounts would let a revoked server that one mount has trusted revoke all members. A case of
 `test_revocation_survives_a_restore` is an expected failure.
+
+## Failed attempt
+
+In a prototype, each server always wrote the file, and refused to start with data but without it. That kept the revoked
+credential out. It also stopped both passing cases of `test_revocation_survives_a_restore`: the documented restore onto new
+machines, and a restart in which only one server had its file. An older copy of the file would still pass that check. It was discarded.
+
+Servers that start from the backup alone have the same input whether or not a credential was revoked later. They can only
+admit that credential in both cases, or refuse it in both.
 
 ## Tests
 

@@ -26,11 +26,17 @@ faults and is checked. If the first link of a file is out of reach, its shard ch
 ## What remains
 
 The servers do not check ancestors in a replay. A modified client can therefore write until its exclusive
-lease is recalled, as an open descriptor can on ext4. A check in the replay was not built, because it would
-reject saved epochs of unmodified mounts: a write through a second link and a write-back hold no pin, so they can
-arrive after a `chmod` that they preceded. The `chmod` would have to recall every restricted session's exclusive
-leases beneath it, on all shards, and wait for cut offices that hold any. Unmodified mounts before 0.3.0 also write beneath a
-closed ancestor, and their epochs must not be rejected, so a modified client could evade any check by posing as one.
+lease is recalled, as an open descriptor can on ext4.
+
+## Failed attempt
+
+A prototype rejected a restricted session's change of an object with one link, if the credential could not search one of its
+ancestors on the same shard. It also rejected the write of an unmodified 0.2.0 mount, in each of four runs. That write got `EACCES`, and the
+mount lost its session, which holds the locks and unsaved epochs of all its programs. The servers promise never to reject an epoch of an unmodified mount for
+its permissions. A modified client can send the same messages as that mount, so no check in the replay can keep both promises.
+
+The alternative was not built. The `chmod` would recall every restricted session's exclusive leases beneath it, on all
+shards, and wait for the cut offices that hold any. No shard can list the leases beneath a directory.
 
 ## Tests
 

@@ -12,10 +12,14 @@ For a few round trips after a recovery, a mount read a later file while `getcwd`
 
 The end of the session frees its leases and starts the updates at the same time.
 
-## Fix
+## Failed attempt
 
-None was built. The leases cannot wait for the updates, because a watcher needs them to answer. The watcher would have to
-delay its other calls until it has applied the updates of all shards.
+The leases cannot wait for the updates, because a watcher needs them to answer. So a prototype made the watcher hold the
+requests of all programs while an update of an owner or name was unanswered. The script then passed in three runs of three.
+
+With three `mkdir` calls that waited in the parent of the renamed directory, `getcwd` gave the old path in three runs of three.
+Only a lookup moves the kernel's dentry, and it needs the lock of the parent. A waiting `mkdir` holds that lock until its reply, which
+can already reveal a later epoch. The prototype would also stop a whole mount while one update waits for a cut office. It was discarded.
 
 ## Tests
 

@@ -38,6 +38,7 @@ processes, the remaining files would keep serving expired pages.
 In `test_write_backs_share_one_descriptor_scan`, the daemon made 71,922 reads before the fix, and 1,986 with it. With 800 dirty
 mappings, the tester's read took over 12 s before the fix, and 1.2 s with it.
 `test_only_the_descriptor_of_a_lost_lock_makes_a_holder` covers both kinds of scan.
+`test_the_watchdog_needs_no_process_for_each_dirty_file` is an expected failure.
 
 ## Cost
 

@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
@@ -100,21 +101,60 @@ def count_read_calls(process_id):
         return int(dict(line.split() for line in file)["syscr:"])
 
 
+def open_descriptor(stack, path):
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT)
+    stack.callback(os.closerange, descriptor, descriptor + 1)  # Ignores EIO.
+    return descriptor
+
+
+def create_dirty_mappings(stack, directory, file_count):
+    mappings = []
+    for index in range(file_count):
+        descriptor = open_descriptor(stack, directory / str(index))
+        os.write(descriptor, b"old")
+        mappings.append(stack.enter_context(mmap.mmap(descriptor, 0)))
+    for mapping in mappings:
+        mapping[:] = b"new"
+    return mappings
+
+
+def list_child_ids(process_id):
+    child_ids = []
+    for name in filter(str.isdigit, os.listdir("/proc")):
+        with suppress(OSError), open(f"/proc/{name}/status", "rb") as file:
+            if b"\nPPid:\t%d\n" % process_id in file.read():
+                child_ids.append(int(name))
+    return child_ids
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=False, reason="bug 656: each dirty file blocks a process"
+)
+def test_the_watchdog_needs_no_process_for_each_dirty_file(start_cluster):
+    file_count = 50
+    (mount,) = start_cluster(**CLUSTER_OPTIONS, mounts=1).mounts
+    daemon_id = get_mount_status(mount)["daemon_pid"]
+    (watchdog_id,) = list_child_ids(daemon_id)
+    with ExitStack() as stack:
+        create_dirty_mappings(stack, mount, file_count)
+        os.kill(daemon_id, signal.SIGSTOP)
+        stack.callback(os.kill, daemon_id, signal.SIGCONT)
+        deadline = time.monotonic() + 15
+        while time.monotonic() < deadline:
+            if len(list_child_ids(watchdog_id)) >= file_count:
+                pytest.fail(f"the watchdog has at least {file_count} children")
+            time.sleep(0.1)
+
+
 def test_write_backs_share_one_descriptor_scan(start_cluster):
     file_count, descriptor_count = 50, 600
     mount, other_mount = start_cluster(**CLUSTER_OPTIONS, mount_options="busy_poll=0").mounts
     daemon_id = get_mount_status(mount)["daemon_pid"]
     with ExitStack() as stack:
         stack.enter_context(open_null_descriptors(descriptor_count))
-        mappings = []
-        for index in range(file_count):
-            descriptor = os.open(mount / str(index), os.O_RDWR | os.O_CREAT)
-            stack.callback(os.closerange, descriptor, descriptor + 1)  # Ignores EIO.
-            os.write(descriptor, b"old")
-            mappings.append(stack.enter_context(mmap.mmap(descriptor, 0)))
         (mount / "leased").touch()
-        for mapping in mappings:
-            mapping[:] = b"new"
+        mappings = create_dirty_mappings(stack, mount, file_count)
+        descriptor = open_descriptor(stack, mount / "lock")
         fcntl.flock(descriptor, fcntl.LOCK_EX)
         os.kill(daemon_id, signal.SIGSTOP)
         try:
