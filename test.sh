@@ -107,7 +107,8 @@ start_background_job build_and_analyze_sanitized
 run_check "Unit and simulation tests" run_ctest build ctest
 run_check "Cluster tests" \
   run_pytest pytest -m "not calls_sync" -n "$((3 * cluster_count / 2))" --dist loadfile
-run_check "Reproducers" run_pytest pytest-reproducers tests/reproducers -n "$((3 * cluster_count))"
+run_check "Reproducers" run_pytest pytest-reproducers tests/reproducers -n "$((3 * cluster_count))" \
+  --override-ini junit_logging=out-err
 run_check "Sanitized builds, clang-tidy, and simulations under ASan and UBSan" finish_background_job
 reports+=(build-sanitized/ctest-simulated.xml)
 run_check "Tests with threads under ASan and UBSan" \
