@@ -1,7 +1,6 @@
 """Runs one case in its own PID, mount and network namespaces, and reports its result."""
 
 import os
-import shutil
 import signal
 import subprocess
 import sys
@@ -17,6 +16,15 @@ IS_CONTROL = "--control" in sys.argv
 BUG_EXIT_STATUS = 10
 TIMEOUT_SECONDS = 400
 NAMESPACE_VARIABLE = "EPOCHFS_REPRODUCER_IS_ISOLATED"
+# On a shared disk, the duration of each commit would depend on the writes of other programs.
+INIT_SCRIPT = """
+ip link set lo up && mount -t tmpfs -o size=32g,mode=755 tmpfs "$TMPDIR" && "$@"
+exit_status=$?
+for directory in ${EPOCHFS_LOG_COPY:+"$TMPDIR"/*/cluster/log}; do
+  cp -rT "$directory" "$EPOCHFS_LOG_COPY"
+done
+exit $exit_status
+"""
 
 
 @dataclass
@@ -32,19 +40,13 @@ def make_outcome(is_correct, expected, actual):
 def run_in_namespaces():
     """Runs the script again, below a shell that reaps orphans, and returns its exit status."""
     namespaces = ["--pid", "--kill-child", "--mount-proc", "--net"]
-    init_script = 'ip link set lo up && "$@"; exit'
     with tempfile.TemporaryDirectory(prefix="") as directory:
-        os.chmod(directory, 0o755)
-        exit_status = subprocess.call(
-            ["unshare", *namespaces, "bash", "-c", init_script, "init", sys.executable, *sys.argv],
+        return subprocess.call(
+            ["unshare", *namespaces, "bash", "-c", INIT_SCRIPT, "init", sys.executable, *sys.argv],
             env={**os.environ, "TMPDIR": directory, NAMESPACE_VARIABLE: "1"},
             stdin=subprocess.DEVNULL,
             timeout=TIMEOUT_SECONDS + 60,
         )
-        if log_directory := os.environ.get("EPOCHFS_LOG_COPY"):
-            for path in Path(directory).glob("*/cluster/log"):
-                shutil.copytree(path, log_directory, dirs_exist_ok=True)
-        return exit_status
 
 
 def detach_inherited_mounts():
