@@ -439,6 +439,7 @@ class Coherence final : public client::UpperCache {
   void join_invalidation(uint64_t invalidation_id, InodeId inode_id);
   void start_name_expiry(uint64_t invalidation_id, NamesByDirectory names,
                          const std::vector<InodeId>& missing_ids);
+  [[nodiscard]] bool is_expiring_stale_names(InodeId directory_id) const;
   void complete_step(uint64_t invalidation_id);
   void review_invalidations();
   void schedule_drain_review();
