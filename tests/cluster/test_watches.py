@@ -205,6 +205,16 @@ def test_a_truncation_within_a_page_reaches_the_other_kernel(directories, flags)
                 pytest.fail(f"FIONREAD is {first_size} instead of {size}")
 
 
+def test_a_truncation_keeps_the_link_count_of_the_other_kernel(directories):
+    """With a count of 1, a waiting unlink of one name would make link(2) fail for the other."""
+    (directories[0] / "file").write_bytes(bytes(100))
+    os.link(directories[0] / "file", directories[0] / "link")
+    with open_descriptor(directories[1] / "file") as watcher:
+        os.truncate(directories[0] / "file", 0)
+        command = ["stat", "--cached=always", "--format=%h", "-"]
+        assert int(subprocess.check_output(command, stdin=watcher)) == 2
+
+
 @needs_root
 @expect_bug(81)
 def test_a_chown_reaches_a_file_that_has_only_an_o_path_descriptor(directories):

@@ -369,6 +369,7 @@ void Coherence::record_attributes(KernelInode& inode, const client::InodeView& v
   compare_permissions(inode, attributes);
   record_size(inode, attributes.size_bytes);
   inode.reported = attributes;
+  inode.reported_link_count = static_cast<uint32_t>(view.get_link_count());
   if (has_unapplied_extension(view.inode_id)) {
     PROBE("fuse.reply_overtakes_direct_write");
     inode.is_size_confirmed = inode.has_extending_write = false;

@@ -46,8 +46,9 @@ struct KernelInode {
   // The size in the reply to a truncation by an unknown thread, until a refresh has found it.
   std::optional<uint64_t> unapplied_size_bytes;
   uint32_t acl_hash = 0;
-  uint32_t notification_count = 0;  // Changes at the start and the end of each INVAL_INODE.
-  pid_t last_thread_id = 0;         // Received its attributes after the last INVAL_INODE.
+  uint32_t reported_link_count = 0;  // The kernel subtracts the links that it has removed since.
+  uint32_t notification_count = 0;   // Changes at the start and the end of each INVAL_INODE.
+  pid_t last_thread_id = 0;          // Received its attributes after the last INVAL_INODE.
   // The thread that has received them with a timeout since the last implicit change. 0 for several.
   std::optional<pid_t> attribute_thread_id;
 

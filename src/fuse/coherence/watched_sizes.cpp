@@ -112,7 +112,7 @@ void Coherence::poll_shrink(const std::shared_ptr<proto::Object>& file, TimePoin
   on_done();
 }
 
-// The reply has no timeout, so the kernel uses only its size, mode and owner.
+// The reply has no timeout, so the kernel uses only its size, mode, owner and link count.
 std::optional<AttributeReply> Coherence::make_shrink_reply(const Request& request,
                                                            client::Operation& operation,
                                                            InodeId inode_id) {
@@ -129,7 +129,7 @@ std::optional<AttributeReply> Coherence::make_shrink_reply(const Request& reques
   access.set_mode(inode->reported.mode);
   access.set_user_id(inode->reported.user_id);
   access.set_group_id(inode->reported.group_id);
-  access.mutable_parent_ids()->Resize(1, 0);
+  access.mutable_parent_ids()->Resize(static_cast<int>(inode->reported_link_count), 0);
   refresh_resizes_[inode_id] = {request.kind, request.arrival_sequence, inode->reported.size_bytes,
                                 request.thread_id};
   activity->is_refresh_answered = activity->is_refreshing;
