@@ -12,8 +12,15 @@ while only requests at fences wait, an unknown call passes it if no name is stal
 
 `tests/reproducers/history/hidden_caller_stalls_in_shared_directory.py` passes: its longest call took 2.2 s.
 
+That script still failed in about one run of eight, and once in CI. A trace showed a second cause: the notification of a
+recall missed an inode whose FORGET was still queued. The fence for such a missing inode counted as one for stale names,
+although its name had no timeout. It now does so only if a name with a timeout has yet to expire. Any other name needs a
+LOOKUP, which updates the attributes. A hidden `rename` beside any fence or invalidation raised such a fence too, and stalled
+a variant of the script in two of two runs. It now follows the same rule. Two tests of
+`tests/kernel_model/recall_order_test.cpp` fail without these changes, and two show that a name with a timeout keeps its fence.
+
 The cost is a LOOKUP for each name on each path of such a caller. Visible callers pay nothing.
 
 The stall remains if a visible process has cached the directory's names, or while another request of the mount waits for
-long. With `--visible-reader` the script shows the first case, as an expected failure. Restarting a hidden call there was tried and undone: all such threads have the id 0, so a
+long. By the code, the rename of a directory that another kernel knows can cause it too. With `--visible-reader` the script shows the first case, as an expected failure. Restarting a hidden call there was tried and undone: all such threads have the id 0, so a
 second restart reached the program as `ESTALE` in the kernel model.

@@ -18,10 +18,18 @@ a write that sleeps on a page fill, and restarted four times at intervals of 1 s
 A link, removal, rename or change of an extended attribute counts as the holder of its file's lock. For an unknown holder, the
 recall restarts only if a write or resize is in progress.
 
+The reader's own drain also stalled for 1 s, up to eight times in 90 s. It waited for a
+[starved fill](bug-106-read-starves-beside-appends.md) that had no lease, and whose grant waited for that drain. It now waits only
+for a fill that has its lease.
+
 ## Tests
 
-`tests/reproducers/sharing/link_beside_page_fault_stalls_recall.py` passes. Its longest read took 1.1 s, so a recall can still
-wait for one probe.
+`tests/reproducers/sharing/link_beside_page_fault_stalls_recall.py` passes. Its longest read took 0.5 s.
+`ADrainWaitsForAStarvedFillOnlyIfThatHasItsLease` in `tests/kernel_model/recall_order_test.cpp` fails without the second change.
+
+The script failed once in CI, and three times beside linkers on the same disk. In two traces, no drain waited.
+Each transfer of the lease took 0.5 to 1.1 s, as it did in another cluster at the same time, and one read needs five or more.
+On a tmpfs the script passes under that load, and release 0.2.0 still fails it.
 
 ## What remains
 

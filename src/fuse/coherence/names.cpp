@@ -252,10 +252,14 @@ void Coherence::record_rename(const Request& request, InodeId source_parent_id,
   invalidate_misapplied_inodes(request);
   // The kernel moves the dentry that it had before the request, and so would move a stale one out
   // of the reach of its pending expiry.
-  const auto expire_moved_name = [this](InodeId old_parent_id, InodeId new_parent_id,
-                                        std::string_view new_name) {
+  const auto expire_moved_name = [&](InodeId old_parent_id, InodeId new_parent_id,
+                                     std::string_view new_name) {
     const KernelInode* old_parent = inodes_.find_inode(old_parent_id);
     const Activity* activity = find_activity(old_parent_id);
+    if (request.thread_id == 0 && !is_expiring_stale_names(old_parent_id) &&
+        (activity == nullptr || activity->fence_count == activity->move_count)) {
+      return;  // No expiry is pending, and the next hidden holder of the lock would wait.
+    }
     if ((old_parent != nullptr && invalidations_.contains(old_parent->invalidation_id)) ||
         (activity != nullptr && activity->fence_count != 0)) {
       fence_directory(new_parent_id, {std::string(new_name)});

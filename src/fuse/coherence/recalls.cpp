@@ -132,10 +132,11 @@ InodeId Coherence::find_starved_file(const Drain& drain) {
 }
 
 // Writers on two mounts can pass the lease on before each download of a read ends. Returns whether
-// the drain must still wait for such a read. Later direct writes wait for the drain.
+// the drain must still wait for such a read. Later direct writes wait for the drain. A fill that
+// waits for a lease does not count, because its grant can depend on this recall.
 bool Coherence::wait_for_starved_read(Drain& drain, bool is_size_stable) {
   const TimePoint time = runtime_.get_time();
-  if (!is_size_stable || has_held_request(drain.starved_file_id, &Request::waits_for_client) ||
+  if (!is_size_stable || has_held_request(drain.starved_file_id, &Request::is_loading) ||
       has_activity(drain, &Activity::is_refreshing)) {
     drain.read_time = time;
   }
@@ -376,6 +377,7 @@ void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_
   }
   for (const auto& entry : names) {
     join_invalidation(invalidation_id, entry.first);
+    invalidations_.at(invalidation_id).stale_directory_ids.insert(entry.first);
     if (std::exchange(inodes_.find_inode(entry.first)->has_attributes, false)) {
       notifications.push_back(entry.first);
     }
@@ -435,6 +437,12 @@ void Coherence::start_name_expiry(uint64_t invalidation_id, NamesByDirectory nam
   for (auto& entry : names) {
     const InodeId directory_id = entry.first;
     invalidations_.at(invalidation_id).directory_ids.insert(directory_id);
+    // A name without a timeout needs a LOOKUP, which updates the attributes of a missing inode. But
+    // another invalidation may have yet to expire it.
+    const bool has_stale_names = !entry.second.empty() || is_expiring_stale_names(directory_id);
+    if (has_stale_names) {
+      invalidations_.at(invalidation_id).stale_directory_ids.insert(directory_id);
+    }
     if (missing_children.contains(directory_id)) {
       join_invalidation(invalidation_id, directory_id);
       invalidate_attributes(directory_id);
@@ -453,11 +461,20 @@ void Coherence::start_name_expiry(uint64_t invalidation_id, NamesByDirectory nam
             own->second.directory_ids.erase(directory_id);
             own->second.progress_time = runtime_.get_time();
             review_invalidations();
-          } else {
+          } else if (has_stale_names) {
             lower_fence(directory_id);
+          } else {
+            lower_move_fence(directory_id);
           }
         });
   }
+}
+
+// Whether an incomplete invalidation expires a name of the directory that has a timeout.
+bool Coherence::is_expiring_stale_names(InodeId directory_id) const {
+  return std::ranges::any_of(invalidations_, [=](const auto& entry) {
+    return entry.second.stale_directory_ids.contains(directory_id);
+  });
 }
 
 void Coherence::complete_step(uint64_t invalidation_id) {
@@ -484,8 +501,12 @@ void Coherence::review_invalidations() {
       ++entry;
     } else {
       for (const InodeId directory_id : invalidation.directory_ids) {
-        raise_fence(directory_id);
-        fence_directory(directory_id);
+        if (invalidation.stale_directory_ids.contains(directory_id)) {
+          raise_fence(directory_id);
+          fence_directory(directory_id);
+        } else {
+          raise_move_fence(directory_id);  // A hidden holder of the lock can pass it.
+        }
       }
       completions.push_back(std::move(invalidation.on_done));
       entry = invalidations_.erase(entry);

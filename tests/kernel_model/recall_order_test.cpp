@@ -1,0 +1,162 @@
+// Fixed orders of events in the drain and the invalidation of a recall.
+
+#include <gmock/gmock.h>
+
+#include <chrono>
+
+#include "client/client_fixture.h"
+#include "fuse/coherence/coherence.h"
+
+namespace epochfs::fuse {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr pid_t kHiddenThreadId = 0;
+constexpr pid_t kVisibleThreadId = 1;
+
+// Every lock stays held, and the test completes each invalidate_inodes.
+class BlockedKernel final : public Kernel {
+ public:
+  void invalidate_inode(InodeId) override {}
+  void invalidate_inodes(std::vector<InodeId>, std::vector<pid_t>,
+                         InodeListCallback on_done) override {
+    inode_jobs.push_back(std::move(on_done));
+  }
+  void invalidate_pages(InodeId, std::vector<ByteRange>, bool, std::vector<pid_t>, Task) override {}
+  void read_cached_data(InodeId, ByteRange, std::vector<pid_t>, DataCallback) override {}
+  void expire_names(InodeId, std::vector<std::string>, Task) override {}
+  std::function<bool()> pass_inode_lock(InodeId, Task) override {
+    return [] { return true; };
+  }
+  void release_inodes(std::vector<UnusedInode>) override {}
+  void raise_size(InodeId, uint64_t, Task) override {}
+  void refresh_attributes(InodeId, pid_t, const KernelAttributes&, AttributeCallback,
+                          Task) override {}
+  void look_up_path(std::string, PathCallback) override {}
+  void read_arguments(const SystemCall&, PathListCallback) override {}
+  void look_up_arguments(const SystemCall&, std::function<void(bool)>) override {}
+  void run_inspection(Task, Task) override {}
+  [[nodiscard]] std::set<std::string> list_mount_point_names() const override { return {}; }
+  [[nodiscard]] bool has_direct_mappings() const override { return false; }
+  [[nodiscard]] bool is_own_thread(pid_t) const override { return false; }
+  [[nodiscard]] bool is_checking_permission(pid_t) const override { return false; }
+  [[nodiscard]] SystemCall read_system_call(pid_t) const override { return {}; }
+
+  std::vector<InodeListCallback> inode_jobs;
+};
+
+class RecallOrder : public testing::Test {
+ protected:
+  void SetUp() override {
+    coherence_.attach_client(writer_.get_client(), [](const RequestPointer&, std::errc) {});
+    look_up_entry(kVisibleThreadId, kRootInodeId, "d");
+  }
+
+  RequestPointer start_request(pid_t thread_id, const RequestArguments& arguments = {}) {
+    auto request = std::make_shared<Request>();
+    static_cast<RequestArguments&>(*request) = arguments;
+    request->thread_id = thread_id;
+    coherence_.start_request(*request);
+    return request;
+  }
+
+  void look_up_entry(pid_t thread_id, InodeId parent_id, std::string_view name) {
+    ASSERT_TRUE(writer_.run_attempt([&](client::Operation& operation) {
+      return coherence_.look_up_entry(*start_request(thread_id), operation, parent_id, name);
+    }));
+  }
+
+  // For a hidden thread, only the second reply gives the attributes a timeout.
+  void look_up_file(pid_t thread_id) {
+    look_up_entry(thread_id, directory_id_, "file");
+    look_up_entry(thread_id, directory_id_, "file");
+  }
+
+  // Recalls one key of the file for each of `positions`, while the holder of the directory's lock
+  // waits for a lease. The kernel does not have the inode at the first notification.
+  void recall_missing_file(const std::vector<uint64_t>& positions) {
+    const RequestPointer lock_holder = start_request(kHiddenThreadId);
+    coherence_.hold_request(*lock_holder);
+    for (const uint64_t position : positions) {
+      coherence_.invalidate_ranges({make_key_range(file_id_, position)},
+                                   [this] { ++release_count_; });
+    }
+    std::exchange(kernel_.inode_jobs, {}).at(0)({file_id_});
+    cluster_.run_for(100ms);
+    ASSERT_EQ(release_count_, 1);
+    coherence_.finish_request(*lock_holder, {});
+  }
+
+  // Returns whether the GETATTR of the directory is answered within 3 s.
+  bool can_hidden_caller_pass_fence() {
+    const RequestPointer request = start_request(kHiddenThreadId);
+    for (Duration duration{}; duration < 3s; duration += 2ms) {
+      if (writer_.run_attempt([&](client::Operation& operation) {
+            return coherence_.get_attributes(*request, operation, directory_id_,
+                                             /*has_file_handle=*/false);
+          })) {
+        return true;
+      }
+      cluster_.run_for(2ms);
+    }
+    return false;
+  }
+
+  SimulatedCluster cluster_;
+  TestClient& writer_ = add_writer(cluster_, "/d");
+  InodeId directory_id_ = writer_.get_attributes("/d").value().inode_id;
+  InodeId file_id_ = writer_.create_file("/d/file").value();
+  BlockedKernel kernel_;
+  Coherence coherence_{writer_.get_process(), kernel_, {}};
+  int release_count_ = 0;
+};
+
+// The grant for a fill without a lease can depend on the recall.
+TEST_F(RecallOrder, ADrainWaitsForAStarvedFillOnlyIfThatHasItsLease) {
+  const RequestPointer fill =
+      start_request(kVisibleThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
+  coherence_.hold_request(*fill);
+  fill->missed_lease_count = 2;
+  fill->waits_for_client = true;
+  for (const bool has_lease : {false, true}) {
+    fill->is_loading = has_lease;
+    release_count_ = 0;
+    ASSERT_TRUE(
+        coherence_.write_back_ranges({make_object_range(file_id_)}, [this] { ++release_count_; }));
+    cluster_.run_for(100ms);
+    for (const Kernel::InodeListCallback& on_done : std::exchange(kernel_.inode_jobs, {})) {
+      on_done({});
+    }
+    EXPECT_EQ(release_count_, has_lease ? 0 : 1);
+  }
+}
+
+TEST_F(RecallOrder, AHiddenCallerPassesTheFenceOfAMissingInodeWhoseNameHasNoTimeout) {
+  look_up_file(kHiddenThreadId);
+  recall_missing_file({kStatusPosition});
+  EXPECT_TRUE(can_hidden_caller_pass_fence());
+}
+
+TEST_F(RecallOrder, AHiddenCallerWaitsIfTheNameOfAMissingInodeHasATimeout) {
+  look_up_file(kVisibleThreadId);
+  recall_missing_file({kStatusPosition});
+  EXPECT_FALSE(can_hidden_caller_pass_fence());
+}
+
+TEST_F(RecallOrder, AHiddenCallerWaitsIfALaterRecallHasYetToExpireThatName) {
+  look_up_file(kVisibleThreadId);
+  recall_missing_file({kStatusPosition, kAccessPosition});
+  EXPECT_FALSE(can_hidden_caller_pass_fence());
+}
+
+TEST_F(RecallOrder, AHiddenRenameOfANameWithoutATimeoutAddsNoFence) {
+  look_up_file(kHiddenThreadId);
+  recall_missing_file({kStatusPosition});
+  coherence_.record_rename(*start_request(kHiddenThreadId), directory_id_, "file", directory_id_,
+                           "target", /*is_exchange=*/false);
+  EXPECT_TRUE(can_hidden_caller_pass_fence());
+}
+
+}  // namespace
+}  // namespace epochfs::fuse
