@@ -56,7 +56,8 @@ rocksdb::Status GarbageCollector::collect_overwritten_values(
   const std::scoped_lock lock(collection_mutex_);
   has_collected_with_snapshot_ = has_snapshot();
   // Only a compaction reveals that a blob was overwritten.
-  rocksdb::Status status = compact_all_tables({}, 0, /*rewrites_last_level=*/false);
+  rocksdb::Status status = compact_all_tables({.temporary_bytes = get_temporary_bytes()}, 0,
+                                              /*rewrites_last_level=*/false);
   for (uint64_t step_count = 0;
        status.ok() && step_count < kBlobStepDivisor && check_space_shortage(); ++step_count) {
     status = rewrite_oldest_blob_files(
@@ -116,18 +117,21 @@ rocksdb::Status GarbageCollector::rewrite_oldest_blob_files(const CollectionLimi
   size_t file_count = 0;
   for (const rocksdb::BlobMetaData& file : metadata.blob_files) {  // Oldest first.
     const bool is_step_complete = live_bytes > blob_bytes / kBlobStepDivisor;
-    live_bytes += file.total_blob_bytes - file.garbage_blob_bytes;
-    if (is_step_complete || compaction_bytes + live_bytes > limits.temporary_bytes) {
+    const uint64_t file_bytes = file.total_blob_bytes - file.garbage_blob_bytes;
+    if (is_step_complete || compaction_bytes + live_bytes + file_bytes > limits.temporary_bytes) {
       break;
     }
+    live_bytes += file_bytes;
     ++file_count;
   }
   if (file_count == 0) {
     return rocksdb::Status::OK();
   }
   PROBE("storage.blob_files_rewritten");
+  CollectionLimits table_limits = limits;
+  table_limits.temporary_bytes -= live_bytes;
   // RocksDB rounds the number of files down.
-  return compact_all_tables(limits,
+  return compact_all_tables(table_limits,
                             std::min(1.0, (static_cast<double>(file_count) + 0.5) /
                                               static_cast<double>(metadata.blob_files.size())));
 }
@@ -148,8 +152,36 @@ rocksdb::Status GarbageCollector::compact_all_tables(const CollectionLimits& lim
                                                ? rocksdb::BlobGarbageCollectionPolicy::kForce
                                                : rocksdb::BlobGarbageCollectionPolicy::kDisable;
   options.blob_garbage_collection_age_cutoff = blob_file_fraction;
-  const rocksdb::Status status = database_.CompactRange(options, nullptr, nullptr);
+  // A step of RocksDB can take two small tables with distant keys, and then rewrites all tables of
+  // the next level between them. So each call gets a range of keys whose tables fit.
+  const std::vector<std::string> last_keys =
+      list_range_limits(std::max(compaction_bytes_, limits.temporary_bytes / 4));
+  rocksdb::Status status;
+  for (size_t index = 0; status.ok() && index <= last_keys.size(); ++index) {
+    const bool is_last = index == last_keys.size();
+    const std::string first_key = index == 0 ? "" : last_keys[index - 1] + '\0';
+    const rocksdb::Slice first(first_key);
+    const rocksdb::Slice last = is_last ? rocksdb::Slice() : rocksdb::Slice(last_keys[index]);
+    status =
+        database_.CompactRange(options, index == 0 ? nullptr : &first, is_last ? nullptr : &last);
+  }
   return status.IsIncomplete() ? rocksdb::Status::OK() : status;
+}
+
+std::vector<std::string> GarbageCollector::list_range_limits(uint64_t range_bytes) const {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database_.GetLiveFilesMetaData(&files);
+  std::ranges::sort(files, {}, &rocksdb::LiveFileMetaData::largestkey);
+  std::vector<std::string> last_keys;
+  uint64_t size_bytes = 0;
+  for (size_t index = 0; index + 1 < files.size(); ++index) {
+    size_bytes += files[index].size;
+    if (size_bytes >= range_bytes && files[index].largestkey != files[index + 1].largestkey) {
+      last_keys.push_back(files[index].largestkey);
+      size_bytes = 0;
+    }
+  }
+  return last_keys;
 }
 
 // RocksDB compacts all of level 0 at once. It divides each other level into steps, which end after

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <functional>
 #include <mutex>
+#include <string>
+#include <vector>
 
 #include "storage/rocksdb_store.h"
 
@@ -47,6 +49,9 @@ class GarbageCollector {
   [[nodiscard]] rocksdb::Status compact_all_tables(const CollectionLimits& limits,
                                                    double blob_file_fraction,
                                                    bool rewrites_last_level = true);
+  // Divides the keys into ranges with about `range_bytes` of tables. Returns the last key of each
+  // range but the last one, in ascending order.
+  [[nodiscard]] std::vector<std::string> list_range_limits(uint64_t range_bytes) const;
   // The temporary space that compact_all_tables needs for the tables.
   [[nodiscard]] uint64_t estimate_compaction_bytes() const;
   // The size of level 0 and of the level into which it is compacted.

@@ -94,6 +94,24 @@ TEST_F(GarbageCollection, FreesValuesAlthoughTheTablesExceedTheTemporarySpace) {
   EXPECT_LT(collect_garbage(4 * kMiB, /*is_space_scarce=*/true), 6 * kMiB);
 }
 
+TEST_F(GarbageCollection, RewritesNoTablesBetweenTwoDistantKeys) {
+  for (int index = 0; index < 8192; ++index) {
+    store_->apply_batch(make_batch(
+        {{fmt::format("table/{:04}", index), make_random_bytes(world.get_random(), 4 * kKiB)}}));
+  }
+  store_->collect_garbage({.temporary_bytes = kGiB, .is_space_scarce = true});
+  const auto old_paths = list_files(directory_, ".sst");
+  store_->apply_batch(make_batch({{"table/0000", std::nullopt}, {"table/8191", std::nullopt}}));
+  store_->collect_garbage({.temporary_bytes = 4 * kMiB, .is_space_scarce = true});
+  store_.reset();  // Waits for the deletion of obsolete files.
+  uint64_t rewritten_bytes = 0;
+  for (const std::filesystem::path& path : list_files(directory_, ".sst")) {
+    rewritten_bytes += std::ranges::count(old_paths, path) == 0 ? file_size(path) : 0;
+  }
+  EXPECT_GT(rewritten_bytes, 0U);
+  EXPECT_LT(rewritten_bytes, 4 * kMiB);
+}
+
 // The store has 16 MiB more than its live and retained values need, and its writer must collect
 // when half of that is left.
 class OverwriteCollection : public GarbageCollection {
