@@ -252,6 +252,9 @@ void ObjectCache::update_access_bytes(Inode& inode) {
   overlay_bytes_ -= inode.access_bytes;
   inode.access_bytes = get_object_cost(inode.access).bytes +
                        (sizeof(InodeId) * static_cast<uint64_t>(inode.access.parent_ids_size()));
+  for (const proto::Access& ancestor : inode.access.former_ancestors()) {
+    inode.access_bytes += get_object_cost(ancestor).bytes;
+  }
   overlay_bytes_ += inode.access_bytes;
 }
 

@@ -21,6 +21,9 @@ constexpr uint32_t kMaxControlRecordCount = 256;
 constexpr uint64_t kReplyBytesPerRecord = 64;
 // A request that waits long enough to collect more barriers has its grant ignored.
 constexpr size_t kMaxBarrierCount = 4096;
+// A shard refuses a request whose records exceed 32 MiB. This limit applies to the records of the
+// held pins and of the missing ones separately. A later attempt requests the other missing pins.
+constexpr uint64_t kMaxPinRecordBytes = 8 * kMiB;
 
 void raise_mode(RangeMap<LeaseMode>& modes, const KeyRange& range, LeaseMode mode) {
   modes.update_runs(
@@ -204,10 +207,20 @@ proto::AcquireRequest LeaseAcquirer::build_request(ShardId shard_id, const Lease
   absl::btree_map<InodeId, RangeMap<LeaseMode>> required_by_object;
   absl::btree_map<InodeId, bool> is_mergeable_by_object;
   proto::AcquireRequest request;
+  uint64_t held_pin_bytes = 0;
+  uint64_t missing_pin_bytes = 0;
   for (const LeaseNeed& need : needs.needs) {
     const InodeId inode_id = need.range.begin.inode_id;
     if (get_shard_id(inode_id) != shard_id) {
       continue;
+    }
+    if (const Inode* ancestor =
+            need.mode == proto::LEASE_MODE_PINNED ? cache_.find_inode(inode_id) : nullptr) {
+      uint64_t& pin_bytes = need.is_held ? held_pin_bytes : missing_pin_bytes;
+      if (pin_bytes >= kMaxPinRecordBytes) {
+        continue;
+      }
+      pin_bytes += ancestor->access_bytes;
     }
     raise_mode(required_by_object[inode_id], need.range, need.mode);
     if (is_exclusive(need.mode) && need.range.contains(Key{inode_id, kStatusPosition})) {

@@ -96,6 +96,9 @@ void finish_removal(const Session& session, Mutation& mutation, const Inode& par
   if (child.is_orphan() &&
       child.creation_sequence <= session.pipeline.get_backlog().get_sent_sequence()) {
     record_former_ancestors(session.cache, parent, child.access);
+    if (!child.access.former_ancestors().empty()) {
+      mutation.change_access(child);  // They count toward the size of the epoch.
+    }
   }
   mutation.destroy_if_unused(child);
 }
