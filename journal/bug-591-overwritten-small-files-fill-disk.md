@@ -1,6 +1,6 @@
 # Bug 591: overwrites of small files fill a server's disk for good
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -10,8 +10,15 @@ Random overwrites of 8,000-byte files at 75% usage filled a 400 MiB disk. Saves 
 
 ## Cause
 
-Such values stay in the tables. The free space falls by up to 150 MiB during one wave of compactions, far more than
-the step that the disk budget sets. Why RocksDB exceeds that step is unknown.
+Such values stay in the tables. The garbage collector compacted all keys in one call, and relied on RocksDB to divide
+that into steps. But `CompactionPicker::CompactRange` ends a step only after the table that exceeds its limit. Two tables
+of 1 KiB, with keys before and after all file data, thus formed one step with all 147 MiB of the last level between
+them. That step waited for space while it held its partial output.
+
+## Fix
+
+The collector compacts one range of keys at a time. The tables of a range take a quarter of the temporary space, or the
+size of one step if that is more. A store that is smaller than that still needs one call.
 
 ## Failed attempts
 
@@ -20,8 +27,11 @@ The disk still stayed full in two of three runs, so neither change was kept.
 
 ## Tests
 
-`tests/reproducers/operator/overwritten_small_files_fill_disk.py` is the expected failure, and a race.
+`GarbageCollection.RewritesNoTablesBetweenTwoDistantKeys` rewrote all 32 MiB without the fix, and passes with it.
+`tests/reproducers/operator/overwritten_small_files_fill_disk.py` failed in 8 of 8 runs before, and passed in 6 of 6
+with it. So did four runs at 95% usage, with one and four shards. The script then got 120 s in place of 20 s for its
+last flush, because slow syncs alone had exceeded that.
 
 ## Cost
 
-Saves and deletions on that server's shards hang. The tester did not see it on a disk of 1,000 MiB.
+A large store on a nearly full disk can flush its write buffer once for each range.
