@@ -43,3 +43,8 @@ replica, that takes 256 MiB of unflushed log.
 A step of the collection may take three quarters of the ballast's size even at the limit, and a scan that starts
 meanwhile keeps its inputs. Random overwrites at 88 to 95% usage reached 202 to 205 of 200 MiB, including 25 MiB of
 ballast. `tests/reproducers/core/fsck_during_overwrites_exceeds_disk_limit.py` is the expected failure, and a race.
+
+It still failed in 5 of 5 runs after the fix of [bug 591](bug-591-overwritten-small-files-fill-disk.md), with 201 to 207 MiB.
+One traced peak had 143 MiB of blob files for 95 MiB of data, 27 MiB of log and the ballast when a step copied 14 MiB.
+Refusing that step would leave the garbage for good, and releasing the ballast for it would expose the server to a full
+disk. Neither was tried.
