@@ -29,10 +29,9 @@ The daemon cannot keep a descriptor of that directory, which would make `umount`
 script passed seven times with the fix, but failed in two full runs of the tests. In the first, the 80 renames did not end
 within 60 s, although the links did. The cause of that is unknown, so the script is a `race`.
 
-Under load, its `link` also failed with `ENOENT` in 3 of 18 runs. The reply by which the daemon applies a smaller size without
-a lease had a link count of 1. The waiting `unlink` of another name lowered that to 0, which `vfs_link` refuses. That reply now
-repeats the last reported count. `test_a_truncation_keeps_the_link_count_of_the_other_kernel` in
-`tests/cluster/test_watches.py` failed before.
+Its `link` also failed with `ENOENT`, which was [bug 666](bug-666-shrink-resets-link-count.md). After that fix it passed 16 of
+16 runs, five of them on one CPU beside four busy processes. None of 18 earlier traces had more than three
+pauses of 1 s.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Bug 567: a `link` beside page faults stalls a recall
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -31,10 +31,12 @@ The script failed once in CI, and three times beside linkers on the same disk. I
 Each transfer of the lease took 0.5 to 1.1 s, as it did in another cluster at the same time, and one read needs five or more.
 On a tmpfs the script passes under that load, and release 0.2.0 still fails it.
 
-## What remains
+The first fix left out `security.capability`, and an independent tester (a model) saw its change stall for 10 s. Setting it now
+counts too. With `--capabilities` the script took 7.9 s and lost the lock in two of two runs before, and passed four times after.
 
-Setting `security.capability` is left out of the fix. An independent tester (a model) saw it stall for 10 s in 8 of 12
-runs. No test shows that.
+## Limit
+
+The removal of `security.capability` can belong to an announced write, so a recall can still wait for one probe beside it.
 
 ## Cost
 

@@ -163,9 +163,10 @@ Result<void> check_capability_removal(FuseRequest& request, const proto::Access&
 void change_attribute(fuse_req_t handle, InodeId inode_id, const char* raw_name,
                       std::optional<std::string> value, int flags) {
   FuseAdapter& adapter = get_adapter(handle);
+  const bool may_precede_write = raw_name == kCapabilityName && !value;
   const auto make_request = [&](FuseRequest::Body body) {
     FuseRequestPointer request = adapter.make_mutation_request(handle, std::move(body));
-    if (raw_name != kCapabilityName) {  // Its removal can be a part of an announced write.
+    if (!may_precede_write) {  // This would end the announcement of that write.
       adapter.get_coherence().record_locked_file(*request, inode_id);
     }
     return request;
