@@ -214,11 +214,6 @@ Result<bool> Coherence::withhold_smaller_size(Request& request, const client::In
     invalidate_attributes(view.inode_id);
     return true;
   }
-  if (inode.mappable_count == 0) {  // The caller can discard no store, and an open waits for it.
-    revalidated_files_.try_emplace(view.inode_id);
-    request.ignored_refresh_count = kRefreshImpossible;
-    return false;
-  }
   // The restart of a LINK or CREATE releases the lock of its directory.
   const bool adds_entry = request.kind == RequestKind::kMutation && !request.holds_inode_lock;
   if (!adds_entry && request.failed_shrink_count < kMaxFailedShrinkCount) {
