@@ -6,6 +6,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "fuse/handlers/append_detector.h"
 #include "fuse/handlers/direct_reads.h"
@@ -168,23 +169,32 @@ void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int mode, off_t of
 }
 
 // Serves SEEK_DATA and SEEK_HOLE. A store to a mapped page fills a hole only at its write-back.
+// That also drops pinned pages and loses their data, so it runs only if a hole affects the result.
 void handle_lseek(fuse_req_t handle, fuse_ino_t inode_id, off_t offset, int whence,
                   fuse_file_info* info) {
   FuseAdapter& adapter = get_adapter(handle);
-  const auto find_offset = [=, &adapter, file_handle = info->fh](
-                               FuseRequest& request, client::Operation& operation) -> Result<void> {
+  const auto find_offset = [=, &adapter, file_handle = info->fh, is_written_back = false](
+                               FuseRequest& request,
+                               client::Operation& operation) mutable -> Result<void> {
     RETURN_IF_ERROR(adapter.find_open_file(file_handle));
     ASSIGN_OR_RETURN(const client::InodeView inode, operation.get_access_attributes(inode_id));
     const auto found_offset = whence == SEEK_DATA ? find_data_offset(*inode.status, offset)
                                                   : find_hole_offset(*inode.status, offset);
+    if (found_offset !=
+            (whence == SEEK_DATA ? static_cast<uint64_t>(offset) : inode.get_size_bytes()) &&
+        !std::exchange(is_written_back, true)) {
+      adapter.get_runtime().post_task([&adapter, inode_id, held = request.get_pointer()] {
+        adapter.run_after_write_back(make_object_range(inode_id), held);
+      });
+      return tl::unexpected(Error{kPostponed});
+    }
     if (!found_offset) {
       return make_error(std::errc::no_such_device_or_address, "no data follows offset={}", offset);
     }
     fuse_reply_lseek(request.handle, static_cast<off_t>(*found_offset));
     return {};
   };
-  adapter.run_after_write_back(make_object_range(inode_id),
-                               adapter.make_request(handle, find_offset));
+  adapter.run_request(handle, find_offset);
 }
 
 }  // namespace

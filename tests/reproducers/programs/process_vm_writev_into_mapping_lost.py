@@ -1,6 +1,7 @@
 """Data that process_vm_writev has stored in a shared mapping is lost, although fsync succeeds.
 
 Trigger: one mount and no fault. Another process calls lseek(SEEK_DATA) on the file, as cp does.
+With --sparse, it seeks from a hole at the end of the file.
 Expected: the file has the stored data.
 Control: the data is stored with memcpy.
 """
@@ -8,20 +9,22 @@ Control: the data is stored with memcpy.
 import ctypes
 import mmap
 import os
+import sys
 
 from support.cluster import start_cluster
-from support.files import LIBC, MIB, read_file, write_file
+from support.files import LIBC, MIB, get_outcome, read_file, write_file
 from support.io_uring import get_address
 from support.runner import IS_CONTROL, run_reproducer
 
 FILE_BYTES = MIB
 ROUND_COUNT = 20
+SEEK_OFFSET = FILE_BYTES if "--sparse" in sys.argv else 0
 
 
 def seek_repeatedly(path):
     descriptor = os.open(path, os.O_RDONLY)
     while True:
-        os.lseek(descriptor, 0, os.SEEK_DATA)
+        get_outcome(os.lseek, descriptor, SEEK_OFFSET, os.SEEK_DATA)
 
 
 def store_data(mapping, data):
@@ -39,9 +42,10 @@ def run_case():
     with start_cluster("--servers=1", "--mounts=1", "--rtt=2ms") as cluster:
         path = cluster.get_path(0, "file")
         write_file(path, b"." * FILE_BYTES)
+        os.truncate(path, FILE_BYTES + SEEK_OFFSET)
         cluster.start_caller(seek_repeatedly, path)
         descriptor = os.open(path, os.O_RDWR)
-        mapping = mmap.mmap(descriptor, 0)
+        mapping = mmap.mmap(descriptor, FILE_BYTES)
         lost_bytes = 0
         for value in range(1, ROUND_COUNT + 1):
             store_data(mapping, bytearray([value]) * FILE_BYTES)
