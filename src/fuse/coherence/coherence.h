@@ -265,6 +265,7 @@ class Coherence final : public client::UpperCache {
     std::vector<ByteRange> job_ranges;     // Being dropped by the current job.
     uint64_t job_id = 0;                   // 0 if no job is awaited.
     bool is_job_complete = false;          // It still waits for write-back requests.
+    bool is_job_restricted = false;        // Its replacement omits `stale_ranges`.
     std::vector<Task> stale_callbacks;     // Run after the next job.
     std::vector<Task> job_callbacks;       // Run after the current job.
     bool has_lost_reservation = false;     // Since the last time that no range was left to drop.
@@ -698,6 +699,7 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] std::optional<ByteRange> find_locked_page(const Request& request) const;
   [[nodiscard]] std::vector<InodeId> find_reserved_files(const std::vector<KeyRange>& ranges) const;
   void drop_pages(InodeId inode_id, const ByteRange& range, Task on_done);
+  void drop_unlocked_pages(Request& write);
   Result<void> exclude_pages(Request& request, InodeId inode_id, const ByteRange& range);
   Result<void> reserve_pages(client::Operation& operation, InodeId inode_id,
                              const ByteRange& range);

@@ -102,6 +102,26 @@ void Coherence::drop_pages(InodeId inode_id, const ByteRange& range, Task on_don
   }
 }
 
+// Drops the pages of a cached WRITE except a partial last one, and then resumes `write`. That page
+// may be locked, so the job must omit it. It may also be valid and dirty, so all earlier ranges and
+// their callbacks stay pending for the next job.
+void Coherence::drop_unlocked_pages(Request& write) {
+  Task resume = make_resume_task(write);
+  Activity& activity = activities_.at(write.file_id);
+  for (const ByteRange& range : activity.job_ranges) {
+    add_range(activity.stale_ranges, range);
+  }
+  std::ranges::move(std::exchange(activity.job_callbacks, {std::move(resume)}),
+                    std::inserter(activity.stale_callbacks, activity.stale_callbacks.begin()));
+  activity.job_ranges = activity.stale_ranges;
+  add_range(activity.job_ranges, align_range(write.range, options_.page_bytes));
+  if (const std::optional<ByteRange> page = find_locked_page(write)) {
+    subtract_range(activity.job_ranges, *page);
+  }
+  activity.is_job_restricted = true;
+  start_page_job(write.file_id);
+}
+
 // Succeeds once the kernel has no page in `range`. None is filled until `request` is answered.
 Result<void> Coherence::exclude_pages(Request& request, InodeId inode_id, const ByteRange& range) {
   if (request.file_id != inode_id && request.is_tracked) {
@@ -132,11 +152,13 @@ void Coherence::discard_pages(InodeId inode_id, const ByteRange& range) {
 // Starts a job for the stale ranges, which also replaces the current job.
 void Coherence::start_page_job(InodeId inode_id) {
   Activity& activity = activities_.at(inode_id);
-  for (const ByteRange& range : std::exchange(activity.stale_ranges, {})) {
-    add_range(activity.job_ranges, range);
+  if (!activity.is_job_restricted) {
+    for (const ByteRange& range : std::exchange(activity.stale_ranges, {})) {
+      add_range(activity.job_ranges, range);
+    }
+    std::ranges::move(std::exchange(activity.stale_callbacks, {}),
+                      std::back_inserter(activity.job_callbacks));
   }
-  std::ranges::move(std::exchange(activity.stale_callbacks, {}),
-                    std::back_inserter(activity.job_callbacks));
   const bool is_reserved = reserved_ids_.contains(inode_id);
   std::vector<ByteRange> ranges = activity.job_ranges;
   for (const RequestPointer& request : activity.held_requests) {
@@ -206,7 +228,7 @@ void Coherence::finish_page_job(InodeId inode_id) {
     return;
   }
   activity.job_id = 0;
-  activity.is_job_complete = false;
+  activity.is_job_complete = activity.is_job_restricted = false;
   activity.job_ranges.clear();
   for (Task& on_done : std::exchange(activity.job_callbacks, {})) {
     post_task(std::move(on_done));

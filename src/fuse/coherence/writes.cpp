@@ -236,15 +236,20 @@ Result<void> Coherence::prepare_cached_write(Request& request, client::Operation
     return make_error(std::errc::io_error, "the kernel is truncating the pages of inode_id={}",
                       inode_id);
   }
-  // The kernel exposes the pages of a misplaced append when its call ends.
-  if (const auto write = announced_writes_.find(inode_id);
-      write != announced_writes_.end() && write->second.is_misplaced && request.may_be_misplaced) {
-    const ByteRange whole_pages{request.range.begin, page ? page->begin : request.range.end};
-    if (whole_pages.begin < whole_pages.end && !std::exchange(request.excludes_fills, true)) {
-      request.is_loading = true;
-      request.has_absent_page = page.has_value();
-      drop_pages(inode_id, whole_pages, make_resume_task(request));
-      start_page_job(inode_id);  // An earlier job may sleep on the last page.
+  if (request.may_be_misplaced && !request.excludes_fills) {
+    // The kernel exposes the pages of a misplaced append when its call ends.
+    const auto write = announced_writes_.find(inode_id);
+    const bool exposes_pages = write != announced_writes_.end() && write->second.is_misplaced &&
+                               (!page || request.range.begin < page->begin);
+    // The write-back of a filled page would replace the appended data with its zero padding.
+    const bool has_filled_pages = recent_fills_.contains(inode_id) && may_have_pages(inode_id);
+    if (has_filled_pages) {
+      request.is_last_page_refilled = true;  // So drop_refilled_pages waits for this job.
+      drop_pages(inode_id, kAllPages, nullptr);
+    }
+    if (exposes_pages || has_filled_pages) {
+      request.excludes_fills = request.is_loading = true;
+      drop_unlocked_pages(request);
       return tl::unexpected(Error{kPostponed});
     }
   }
