@@ -566,6 +566,31 @@ TEST_P(PageCacheRace, ARecallWaitsForTheSecondPartOfASplitAppend) {
   join_threads();
 }
 
+TEST_P(PageCacheRace, AFillThatHasFollowedAMisplacedAppendDoesNotShowTheNextOne) {
+  // This acquires a space grant, because a wait for space would end the announcement of an append.
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(write_file(file_, 2 * kPageBytes, "a")); });
+  join_threads();
+  ASSERT_OK(remote_.write_file("/d/file", 3 * kPageBytes, "b"));
+  Inode& inode = file_.get_inode();
+  Thread* appender = nullptr;
+  // The second append takes the offset at which the file has the first.
+  start_thread(0ms, [&](Thread& thread) {
+    appender = &thread;
+    thread.is_hidden = true;
+    thread.scheduling_delay = kSchedulingDelay;
+    file_.handle->info.flags |= O_APPEND;
+    ASSERT_OK(write_file(file_, 0, "c"));
+    ASSERT_OK(write_file(file_, 0, "d"));
+  });
+  start_thread(0ms, [&](Thread& thread) {
+    get_scheduler().wait_until("copy", [&] { return inode.pages.contains(2); });
+    appender->scheduling_delay = {};
+    thread.scheduling_delay = kSchedulingDelay / 8;
+    EXPECT_THAT(read_page(file_.handle, 3).value()->data[1], testing::AnyOf('\0', 'c'));
+  });
+  join_threads();
+}
+
 TEST_P(PageCacheRace, AnUntraceableAppendThatOutlastsItsSessionIsNotSplit) {
   const std::string part(2 * kPageBytes, 'b');
   bool is_extended = false;

@@ -9,6 +9,7 @@
 // it would have to wait.
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "base/probe.h"
@@ -165,13 +166,16 @@ void Coherence::record_reader(const Request& request, InodeId inode_id) {
 // until it has returned. This drops the pages until the earlier reads request no more of them.
 Result<void> Coherence::exclude_readers(Request& request, InodeId inode_id) {
   constexpr uint8_t kMaxDropCount = 8;  // A mapping can request pages without end.
-  // A fill that follows a resize waits for the lock of the inode, which this call holds.
-  if (request.page_drop_count < kMaxDropCount && has_held_request(
-                                                     inode_id,
-                                                     [](const Request& other) {
-                                                       return other.resize_sequence == 0 &&
-                                                              other.kind == RequestKind::kPageFill;
-                                                     })) {
+  // A fill that still follows a resize may wait for the lock of the inode, which this call holds.
+  const auto is_independent_fill = [&](const Request& other) {
+    const auto may_be_followed = [&](const Resizes* resizes) {
+      return resizes->contains(inode_id) && resizes->at(inode_id).sequence <= other.resize_sequence;
+    };
+    return other.kind == RequestKind::kPageFill &&
+           std::ranges::none_of(std::array{&locked_resizes_, &refresh_resizes_, &announced_writes_},
+                                may_be_followed);
+  };
+  if (request.page_drop_count < kMaxDropCount && has_held_request(inode_id, is_independent_fill)) {
     request.excludes_fills = false;
     resume_requests(activities_.at(inode_id).waiters);
     return poll_request(request);
