@@ -388,7 +388,7 @@ mapping.flush()
 
 
 @needs_root
-@pytest.mark.xfail(raises=AssertionError, reason="bug 9: the page was not read recently")
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="bug 9: the page was not read recently")
 def test_store_to_an_unread_page_during_its_zeroing_is_kept(shared_cluster, directories):
     size_bytes = 2 << 20
     (directories[0] / "file").write_bytes(b"." * size_bytes)
@@ -422,7 +422,8 @@ def test_store_to_an_unread_page_during_its_zeroing_is_kept(shared_cluster, dire
         assert zeroing.result() == 0
         exit_code = storer.wait(TIMEOUT_SECONDS)
         last_byte = os.pread(watcher.fileno(), 1, size_bytes - 1)
-        assert (exit_code, last_byte) == (0, b"\1")
+        if (exit_code, last_byte) != (0, b"\1"):
+            pytest.fail(f"the store is lost: {exit_code=} {last_byte=}")
 
 
 fails_with_a_hidden_buffer = pytest.mark.xfail(
