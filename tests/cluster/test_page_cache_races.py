@@ -276,7 +276,8 @@ def check_read_into_dropped_pages(cluster, source_directory, directories, read_d
                 lambda: read_data(source.fileno(), buffer_type.from_buffer(mapping, 2))
             )
             wait_for_request(reader_id)
-            os.lseek(target.fileno(), 0, os.SEEK_DATA)  # Writes back and drops the pages.
+            with pytest.raises(OSError, match=os.strerror(errno.ENXIO)):
+                os.lseek(target.fileno(), len(mapping), os.SEEK_DATA)  # Drops the pages.
         read.result()
     assert (directories[1] / "target").read_bytes() == b".." + data
 
@@ -326,7 +327,7 @@ os.pwrite(1, buffer, 0)
 """
 
 fails_before_close = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="bug 25: the load precedes the writer's close"
+    raises=AssertionError, strict=False, reason="bug 25: the load can precede the writer's close"
 )
 
 

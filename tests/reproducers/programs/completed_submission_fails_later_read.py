@@ -12,7 +12,7 @@ import os
 import time
 
 from support.cluster import start_cluster
-from support.files import PAGE_BYTES, write_file
+from support.files import PAGE_BYTES, get_outcome, write_file
 from support.io_uring import Ring
 from support.runner import IS_CONTROL, run_reproducer
 
@@ -22,7 +22,7 @@ ENTRY_COUNT = 256
 def store_and_seek(descriptor, mapping):
     while True:
         mapping[0] = 1
-        os.lseek(descriptor, 0, os.SEEK_DATA)
+        get_outcome(os.lseek, descriptor, len(mapping), os.SEEK_DATA)  # Drops the pages.
 
 
 def run_case():
