@@ -30,6 +30,7 @@ SessionOpener::SessionOpener(Runtime& runtime, const ClientOptions& options,
       on_opened_(std::move(on_opened)),
       on_refused_(std::move(on_refused)),
       server_addresses_(options.server_addresses),
+      previous_map_(previous_map),
       retry_timer_(runtime) {
   for (int server_id = 0; server_id < previous_map.server_addresses_size(); ++server_id) {
     const std::string& address = previous_map.server_addresses(server_id);
@@ -57,10 +58,18 @@ void SessionOpener::request_cluster_map() {
                               [this](const proto::Message& reply) {
                                 if (!reply.has_cluster_map()) {
                                   handle_refusal(get_reply_error(reply));
-                                } else {
+                                } else if (follows_previous_map(reply.cluster_map())) {
                                   handle_cluster_map(reply.cluster_map());
+                                } else {
+                                  handle_cluster_map(previous_map_);
                                 }
                               });
+}
+
+// The address of a removed server may lead to a copy of a backup, or to another file system.
+bool SessionOpener::follows_previous_map(const proto::ClusterMap& cluster_map) const {
+  return cluster_map.version() >= previous_map_.version() &&
+         may_follow_from(cluster_map, previous_map_.version(), get_origin_id(previous_map_));
 }
 
 void SessionOpener::handle_cluster_map(const proto::ClusterMap& cluster_map) {

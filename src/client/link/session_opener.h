@@ -28,7 +28,8 @@ struct OpenedSession {
 // Fetches the cluster map, obtains a home shard and opens a session, retrying until it succeeds.
 class SessionOpener {
  public:
-  // It also asks the servers of `previous_map`, which may be empty. `on_opened` may destroy it.
+  // It also asks the servers of `previous_map`, which may be empty, and keeps that map unless the
+  // answer follows from it. `on_opened` may destroy it.
   SessionOpener(Runtime& runtime, const ClientOptions& options,
                 const proto::ClusterMap& previous_map, std::function<void(OpenedSession)> on_opened,
                 std::function<void(const Error&)> on_refused);
@@ -37,6 +38,7 @@ class SessionOpener {
 
  private:
   void request_cluster_map();
+  [[nodiscard]] bool follows_previous_map(const proto::ClusterMap& cluster_map) const;
   void handle_cluster_map(const proto::ClusterMap& cluster_map);
   void connect_to_shard(ShardId shard_id, size_t bulk_connection_count);
   Result<void> adopt_cluster_map(const proto::ClusterMap& cluster_map);
@@ -53,6 +55,7 @@ class SessionOpener {
   std::function<void(OpenedSession)> on_opened_;
   std::function<void(const Error&)> on_refused_;
   std::vector<std::string> server_addresses_;
+  proto::ClusterMap previous_map_;
   OpenedSession session_;
   std::string refusal_;
   Timer retry_timer_;
