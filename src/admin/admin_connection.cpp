@@ -18,6 +18,16 @@ constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
+std::vector<std::string> list_unremoved_server_addresses(const proto::ClusterMap& map) {
+  std::vector<std::string> addresses;
+  for (int server_id = 0; server_id < map.server_addresses_size(); ++server_id) {
+    if (!contains_server(map.removed_server_ids(), server_id)) {
+      addresses.push_back(map.server_addresses(server_id));
+    }
+  }
+  return addresses;
+}
+
 Result<std::unique_ptr<AdminConnection>> AdminConnection::create(
     proto::ClusterMap file_map, const std::filesystem::path& credential_path) {
   const std::vector<std::string> addresses(file_map.server_addresses().begin(),
@@ -182,13 +192,13 @@ Result<void> AdminConnection::run_operation(
   client::Client::OperationId operation_id = 0;
   runtime_.run_serialized([&] {
     if (client_ == nullptr) {
-      const auto& addresses = cluster_map_.server_addresses();
       // Only a disk cache can make it fail.
-      client_ = client::make_client(runtime_,
-                                    {.server_addresses = {addresses.begin(), addresses.end()},
-                                     .client_name = "admin"},
-                                    {})
-                    .value();
+      client_ =
+          client::make_client(runtime_,
+                              {.server_addresses = list_unremoved_server_addresses(cluster_map_),
+                               .client_name = "admin"},
+                              {})
+              .value();
     }
     operation_id = client_->run_operation([&](client::Operation& operation) {
       if (Result<void> result = attempt(operation);

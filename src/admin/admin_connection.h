@@ -57,4 +57,8 @@ class AdminConnection {
   std::unique_ptr<client::Client> client_;
 };
 
+// Omits the removed servers, whose machines may run another file system.
+[[nodiscard]] std::vector<std::string> list_unremoved_server_addresses(
+    const proto::ClusterMap& map);
+
 }  // namespace epochfs::admin

@@ -18,14 +18,7 @@ Result<std::vector<std::string>> list_member_addresses(AdminConnection& connecti
   proto::Message request;
   request.mutable_membership_request();
   ASSIGN_OR_RETURN(const proto::Message reply, connection.call_shard(kRootShardId, request));
-  const proto::ClusterMap& map = reply.membership_status().cluster_map();
-  std::vector<std::string> addresses;
-  for (int server_id = 0; server_id < map.server_addresses_size(); ++server_id) {
-    if (!contains_server(map.removed_server_ids(), server_id)) {
-      addresses.push_back(map.server_addresses(server_id));
-    }
-  }
-  return addresses;
+  return list_unremoved_server_addresses(reply.membership_status().cluster_map());
 }
 
 }  // namespace

@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <future>
 
+#include "admin/admin_connection.h"
 #include "base/descriptor_limit.h"
 #include "import/import_worker.h"
 #include "model/cluster_map.h"
 #include "net/network_node.h"
+#include "net/revocation_survey.h"
 
 namespace epochfs::tree_import {
 namespace {
@@ -107,7 +109,6 @@ class TreeImport {
 
  private:
   Result<void> open_session(size_t index) {
-    const auto& addresses = options_.cluster_map.server_addresses();
     ImportSession& session = sessions_[index];
     // No later mutation cancels an earlier one, so there is nothing to fold. A prefetched
     // tree would mostly belong to other sessions.
@@ -115,7 +116,7 @@ class TreeImport {
         session.client,
         admin::BlockingClient::create(
             network_.create_runtime(index),
-            {.server_addresses = {addresses.begin(), addresses.end()},
+            {.server_addresses = admin::list_unremoved_server_addresses(options_.cluster_map),
              .client_name = fmt::format("import-{}", index),
              .home_shard_id = static_cast<ShardId>(index % count_open_shards(options_.cluster_map)),
              .memory_limit_bytes = kSessionMemoryBytes,
@@ -201,8 +202,10 @@ class TreeImport {
 
 Result<ImportProgress> import_tree(const ImportOptions& options) {
   ASSIGN_OR_RETURN(SourceObject source, open_source_root(options.source_path));
-  ASSIGN_OR_RETURN(const std::unique_ptr<net::NetworkNode> network,
-                   net::NetworkNode::create({.credential_path = options.credential_path}));
+  ASSIGN_OR_RETURN(
+      const std::unique_ptr<net::NetworkNode> network,
+      net::create_client_node({.credential_path = options.credential_path},
+                              admin::list_unremoved_server_addresses(options.cluster_map)));
   if (!network->get_credential().may_act_as_root()) {
     return make_error(std::errc::operation_not_permitted,
                       "credential {:?} was not issued with --root, so it cannot keep the owners",
