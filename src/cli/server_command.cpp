@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <future>
 #include <memory>
 #include <optional>
 #include <thread>
@@ -24,6 +25,7 @@ namespace {
 
 constexpr Duration kHandoverTimeout = std::chrono::seconds(2);
 constexpr Duration kHandoverPollInterval = std::chrono::milliseconds(5);
+constexpr Duration kAddressProbeTimeout = std::chrono::seconds(3);
 constexpr uint64_t kMaxDeltaBaseCount = 1U << 21U;  // Their index takes 92 MB.
 
 struct ServerOptions {
@@ -74,6 +76,29 @@ shared_cache::CacheServiceOptions fit_delta_cache_to_disk(const ServerOptions& o
                    .min_free_bytes = std::min(reserve_bytes, 4 * kGiB),
                    .is_write_through = true},
           .peer_role = proto::ROLE_SERVER};
+}
+
+bool is_server_answering(net::ThreadedRuntime& runtime, const std::string& address) {
+  std::promise<bool> promise;
+  std::future<bool> future = promise.get_future();
+  std::unique_ptr<Connection> connection;
+  const auto finish_probe = [&](bool has_answer) {
+    if (connection != nullptr) {
+      promise.set_value(has_answer);
+      connection.reset();
+    }
+  };
+  runtime.run_serialized([&] {
+    connection = runtime.connect({.address = address, .service_id = kRevocationServiceId});
+    connection->set_handlers({.on_message = [&](const proto::Message&) { finish_probe(true); },
+                              .on_closed = [&](const Error&) { finish_probe(false); }});
+    proto::Message request;
+    request.mutable_revocations();
+    connection->send_message(std::move(request));
+  });
+  future.wait_for(kAddressProbeTimeout);
+  runtime.run_serialized([&] { finish_probe(false); });
+  return future.get();
 }
 
 Result<void> run_server(const ServerOptions& options) {
@@ -128,6 +153,19 @@ Result<void> run_server(const ServerOptions& options) {
                                [&daemon] { return daemon.network->store_revocations(); });
   });
   const absl::Cleanup stop_threads = [&platform] { platform.stop_threads(); };
+  // No cluster file changes the addresses of added servers, so a copy would join the original's
+  // Raft groups. This process does not listen yet.
+  if (!is_bootstrap_server && stored_map &&
+      std::cmp_less(server_id, stored_map->server_addresses_size())) {
+    if (const std::string& address = stored_map->server_addresses(static_cast<int>(server_id));
+        address != options.daemon.network.listen_address &&
+        is_server_answering(revocation_runtime, address)) {
+      return make_error(std::errc::address_in_use,
+                        "--id {} has address={}, at which another server runs. A copy of a cluster "
+                        "with added servers needs a network that does not reach the original",
+                        server_id, address);
+    }
+  }
   RETURN_IF_ERROR(host.start_nodes());
   RETURN_IF_ERROR(daemon.network->start_listening());
   const MetricSource metrics([&](MetricList& list) {

@@ -55,14 +55,17 @@ std::optional<Duration> get_absence_delay(const ShardNodeOptions& options) {
   return std::chrono::milliseconds(map.rebuild_delay_ms()) / 2;
 }
 
-// Needs no leader. `store` may lack the latest revocations.
-Result<void> check_administrator(const storage::KeyValueReader& store,
+// Needs no leader. `store` lacks the revocations in the part of the log that it has not applied,
+// but the server has them from its --revocation-file.
+Result<void> check_administrator(Runtime& runtime, const storage::KeyValueReader& store,
                                  const proto::Credential& credential) {
+  const auto contains_credential = [&](const std::optional<proto::CredentialRevocations>& list) {
+    return list && std::ranges::count(list->credential_ids(), credential.credential_id()) != 0;
+  };
   const auto revocations = load_message_record<proto::CredentialRevocations>(
       *storage::make_record_store(store, kMiB), encode_record_key(RecordPrefix::kRevocations));
-  if (!credential.may_act_as_root() ||
-      (revocations &&
-       std::ranges::count(revocations->credential_ids(), credential.credential_id()) != 0)) {
+  if (!credential.may_act_as_root() || contains_credential(revocations) ||
+      contains_credential(runtime.list_revocations())) {
     return make_error(std::errc::operation_not_permitted,
                       "credential name={:?} is revoked, or may not act as root", credential.name());
   }
@@ -279,6 +282,9 @@ class RoutingShardNode final : public ShardNode {
     const std::shared_ptr<Inbound> inbound = connections_.at(connection_id);
     const proto::Credential& credential = inbound->get_credential();
     const Requester requester(inbound, message.request_id());
+    if (refuse_copy_of_cluster(options_, message, credential)) {
+      return;
+    }
     if (is_relayed(*inbound, message)) {
       if (!message.has_relay_request()) {
         inbound->relay->send_message(std::move(message));
@@ -322,7 +328,11 @@ class RoutingShardNode final : public ShardNode {
       requester.send_failure(
           {std::errc::operation_not_permitted, "a check needs a credential that may act as root"});
     } else if (message.has_replica_check_request()) {
-      store_.handle_check_request(message.replica_check_request(), requester);
+      if (const Result<void> result = check_administrator(runtime_, store_, credential); !result) {
+        requester.send_failure(result.error());
+      } else {
+        store_.handle_check_request(message.replica_check_request(), requester);
+      }
     } else if (term_ == nullptr || (message.has_open_session() && !term_->is_open())) {
       send_not_leader(options_, make_leader_hint(), requester);
     } else if (is_foreign_leader(options_, message.peer_request().hello())) {
@@ -371,7 +381,7 @@ class RoutingShardNode final : public ShardNode {
 
   Result<void> handle_declaration(const proto::LostServerDeclaration& declaration,
                                   const proto::Credential& credential, const Requester& requester) {
-    RETURN_IF_ERROR(check_administrator(store_, credential));
+    RETURN_IF_ERROR(check_administrator(runtime_, store_, credential));
     RETURN_IF_ERROR(
         declare_servers_lost({declaration.server_ids().begin(), declaration.server_ids().end()}));
     proto::NotLeader hint = make_leader_hint();
