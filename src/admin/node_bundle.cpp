@@ -46,6 +46,19 @@ void remove_revoked_credential(const fs::path& authority_directory, const fs::pa
   }
 }
 
+// After a restore, another machine can get the id of an added server, and thereby its directory.
+Result<void> remove_files_of_other_address(const fs::path& path, const std::string& address) {
+  if (!fs::exists(path / "address")) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const std::string stored_address, read_whole_file(path / "address"));
+  if (stored_address != address + '\n') {
+    fs::remove(path / "options");
+    fs::remove(path / "credential.pem");
+  }
+  return {};
+}
+
 // Keeps the administrator's edits, except for --listen if the cluster file has a new address.
 Result<std::string> make_options_text(const fs::path& path, const NodeBundle& bundle,
                                       const std::string& config_text) {
@@ -91,6 +104,7 @@ Result<void> write_node_bundles(const fs::path& directory, const fs::path& confi
   std::vector<net::NodeCredentialFile> credentials = {
       {"admin", proto::ROLE_CLIENT, directory / "admin.pem"}};
   for (const NodeBundle& bundle : bundles) {
+    RETURN_IF_ERROR(remove_files_of_other_address(directory / bundle.name, bundle.address));
     credentials.push_back({bundle.name, bundle.role, directory / bundle.name / "credential.pem"});
     remove_revoked_credential(directory / "authority", credentials.back().path);
   }
@@ -103,6 +117,13 @@ Result<void> write_node_bundles(const fs::path& directory, const fs::path& confi
     ASSIGN_OR_RETURN(const std::string options_text, make_options_text(path, bundle, config_text));
     RETURN_IF_ERROR(replace_file(path / "options", options_text));
     RETURN_IF_ERROR(replace_file(path / "cluster.toml", config_text));
+    if (bundle.is_added && bundle.role == proto::ROLE_SERVER) {
+      RETURN_IF_ERROR(replace_file(path / "address", bundle.address + '\n'));
+      if (options_text.find(bundle.arguments) == std::string::npos) {
+        fmt::print(stderr, "epochfs: warning: the existing file {:?} lacks {:?}\n",
+                   (path / "options").string(), bundle.arguments);
+      }
+    }
     fmt::print("Copy {}/ to /etc/epochfs/{}/ on {}\n", path.string(),
                bundle.role == proto::ROLE_SERVER ? "server" : "edge",
                bundle.address.substr(0, bundle.address.rfind(':')));
