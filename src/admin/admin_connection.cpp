@@ -2,6 +2,7 @@
 
 #include <future>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "client/link/reply_error.h"
@@ -122,7 +123,29 @@ bool AdminConnection::has_revocations() {
   return revocations && !revocations->credential_ids().empty();
 }
 
+// The hosts of an outdated map may not include a shard's leader, and a removed server among them
+// reports an outage that the shard does not have.
 std::vector<client::ReplicaReply> AdminConnection::survey_replicas(const proto::Message& request) {
+  while (true) {
+    const uint64_t surveyed_version = cluster_map_.version();
+    std::vector<client::ReplicaReply> replies = run_survey(request);
+    bool has_all_leaders = true;
+    for (ShardId shard_id = 0; shard_id < count_placements(cluster_map_); ++shard_id) {
+      has_all_leaders = has_all_leaders && client::has_leader_replied(replies, shard_id);
+    }
+    if (has_all_leaders || cluster_map_.version() == surveyed_version) {
+      return replies;
+    }
+  }
+}
+
+void AdminConnection::refresh_cluster_map() {
+  proto::Message request;
+  request.mutable_leader_request();
+  std::ignore = survey_replicas(request);
+}
+
+std::vector<client::ReplicaReply> AdminConnection::run_survey(const proto::Message& request) {
   std::promise<std::vector<client::ReplicaReply>> promise;
   std::future<std::vector<client::ReplicaReply>> future = promise.get_future();
   std::optional<client::ReplicaSurvey> survey;

@@ -38,8 +38,11 @@ class AdminConnection {
                                                    Duration timeout = std::chrono::seconds(30));
   // Whether a server has reported any.
   [[nodiscard]] bool has_revocations();
-  // See ReplicaSurvey. Adopts the newest cluster map of the replies.
+  // See ReplicaSurvey. Adopts the newest cluster map of the replies, and repeats the idempotent
+  // `request` with the hosts of that map unless all leaders have replied.
   [[nodiscard]] std::vector<client::ReplicaReply> survey_replicas(const proto::Message& request);
+  // The first map may be from a removed server, which receives no newer ones. Needs no leader.
+  void refresh_cluster_map();
   [[nodiscard]] bool is_server_answering(ServerId server_id);
   // Runs `attempt` until it returns anything but kWouldBlock. The first call opens a session.
   Result<void> run_operation(std::function<Result<void>(client::Operation&)> attempt);
@@ -49,6 +52,7 @@ class AdminConnection {
 
   Result<proto::Message> send_request(client::ShardLinkOptions options, proto::Message request,
                                       Duration timeout, bool waits_while_connected = false);
+  std::vector<client::ReplicaReply> run_survey(const proto::Message& request);
   Result<client::ShardLinkOptions> make_link_options(ShardId shard_id) const;
 
   proto::ClusterMap cluster_map_;

@@ -175,9 +175,12 @@ Result<void> revoke_credential(const RevokeOptions& options) {
   }
   if (revoked->role() == proto::ROLE_EDGE &&
       !has_format_version(connection->get_cluster_map(), 2)) {
-    return make_error(
-        std::errc::protocol_not_supported,
-        "servers of version 0.1.0 ignore the revocation of an edge; upgrade them first");
+    connection->refresh_cluster_map();
+    if (!has_format_version(connection->get_cluster_map(), 2)) {
+      return make_error(
+          std::errc::protocol_not_supported,
+          "servers of version 0.1.0 ignore the revocation of an edge; upgrade them first");
+    }
   }
   // A cluster that was restored onto other machines lacks the earlier revocations. It may have
   // regained a server that was removed after the backup.
