@@ -3,6 +3,7 @@
 
 #include <cerrno>
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "participant/change_recorder.h"
@@ -257,6 +258,76 @@ TEST_F(RestrictedCredential, AsksAgainAboutARemoteParentAfterTheFileChanged) {
   EXPECT_FALSE(reply->has_value());
   shard.search_checks.back()({});
   shard.run_for();
+  EXPECT_EQ(reply->value().failure().error_number(), EACCES);
+}
+
+// The file also has a link on another shard, and session 3 holds its local directory exclusively.
+class ContestedHardLink : public RestrictedCredential {
+ protected:
+  static constexpr InodeId kRemoteDirectoryId = make_id(1, 1);
+
+  PendingReply request_file(uint32_t directory_mode) {
+    administrator.commit_changes();
+    administrator.change_access(file_id).add_parent_ids(kRemoteDirectoryId);
+    commit_modes(directory_mode, 0644);
+    writer = std::make_unique<ChangeRecorder>(shard, 3);
+    writer->acquire_object(directory_id);
+    writer->acquire_object(file_id);
+    shard.relinquish_range(3, make_object_range(file_id));
+    return shard.send_acquire(kRestricted, make_object_range(file_id), kShared, 9);
+  }
+
+  void answer_search_check(size_t index, bool is_searchable) {
+    shard.run_for();
+    ASSERT_EQ(shard.search_checks.size(), index + 1);
+    proto::PeerReply answer;
+    if (is_searchable) {
+      proto::SearchableDirectory& directory = *answer.mutable_search_check()->add_directories();
+      directory.set_inode_id(kRemoteDirectoryId);
+      directory.set_is_listable(true);
+    }
+    shard.search_checks.back()(answer);
+    shard.run_for();
+  }
+
+  std::unique_ptr<ChangeRecorder> writer;
+};
+
+TEST_F(ContestedHardLink, NeedsNoRecallIfAnotherLinkIsReachable) {
+  const PendingReply reply = request_file(0700);
+  answer_search_check(0, /*is_searchable=*/true);
+  ASSERT_TRUE(reply->has_value());
+  EXPECT_TRUE(reply->value().shard().has_acquire());
+}
+
+TEST_F(ContestedHardLink, IsRecalledIfNoOtherLinkIsReachable) {
+  const PendingReply reply = request_file(0755);
+  answer_search_check(0, /*is_searchable=*/false);
+  EXPECT_FALSE(reply->has_value());
+  shard.release_recalled_leases();
+  answer_search_check(1, /*is_searchable=*/false);
+  EXPECT_TRUE(reply->value().shard().has_acquire());
+}
+
+TEST_F(ContestedHardLink, IsDeniedOnlyAfterTheRequiredRound) {
+  const PendingReply reply = request_file(0700);
+  answer_search_check(0, /*is_searchable=*/false);
+  shard.release_recalled_leases();
+  EXPECT_FALSE(reply->has_value());
+  answer_search_check(1, /*is_searchable=*/false);
+  EXPECT_EQ(reply->value().failure().error_number(), EACCES);
+}
+
+TEST_F(ContestedHardLink, DiscardsAnOptionalAnswerAfterTheFileChanged) {
+  const PendingReply reply = request_file(0700);
+  shard.run_for();
+  shard.send_acquire(3, make_object_range(file_id), kExclusive, 1);
+  writer->write_data(file_id, 0, "hidden");
+  writer->commit_changes();
+  shard.end_session(3);
+  answer_search_check(0, /*is_searchable=*/true);
+  answer_search_check(1, /*is_searchable=*/false);
+  answer_search_check(2, /*is_searchable=*/false);
   EXPECT_EQ(reply->value().failure().error_number(), EACCES);
 }
 

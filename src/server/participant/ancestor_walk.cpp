@@ -72,6 +72,12 @@ std::optional<proto::SearchableDirectory> AncestorWalk::describe_directory(Inode
   return directory;
 }
 
+bool AncestorWalk::has_undecided_hard_link() const {
+  return std::ranges::any_of(nodes_, [](const auto& element) {
+    return element.second.has_multiple_links && element.second.verdict == Verdict::kUndecided;
+  });
+}
+
 std::vector<InodeId> AncestorWalk::list_visited_ids() const {
   std::vector<InodeId> inode_ids;
   inode_ids.reserve(nodes_.size());
@@ -104,7 +110,8 @@ AncestorWalk::Node AncestorWalk::load_node(InodeId inode_id) {
   loaded_bytes_ += access.ByteSizeLong() + (kParentLinkBytes * access.parent_ids_size());
   Node node{
       .is_searchable = access.type() == proto::FILE_TYPE_DIRECTORY && rights_.may_search(access),
-      .is_listable = rights_.may_read(access)};
+      .is_listable = rights_.may_read(access),
+      .has_multiple_links = access.parent_ids_size() > 1};
   if (inode_id == kRootInodeId ||
       (access.parent_ids().empty() && get_access_mode(inode_id) != proto::LEASE_MODE_NONE &&
        std::ranges::all_of(access.former_ancestors(), [&](const proto::Access& ancestor) {

@@ -54,6 +54,8 @@ class AncestorWalk {
   // exclusively, and parents on other shards for which there is no answer.
   [[nodiscard]] const std::vector<InodeId>& get_contested_ids() const { return contested_ids_; }
   [[nodiscard]] const absl::btree_set<InodeId>& get_unknown_ids() const { return unknown_ids_; }
+  // Whether an object with several links is undecided.
+  [[nodiscard]] bool has_undecided_hard_link() const;
   // The local objects whose access records the verdicts depend on.
   [[nodiscard]] std::vector<InodeId> list_visited_ids() const;
 
@@ -63,6 +65,7 @@ class AncestorWalk {
     std::vector<InodeId> pending_parent_ids;  // Those that have yet to contribute to the verdict.
     bool is_searchable = false;
     bool is_listable = false;
+    bool has_multiple_links = false;
     std::optional<std::vector<InodeId>> named_child_ids;  // Ascending. Loaded on demand.
   };
 

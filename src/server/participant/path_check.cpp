@@ -38,7 +38,15 @@ bool PathCheck::decide_paths(std::vector<InodeId>& contested_ids) {
     record_outdated_answers();
     forget_answers();
     is_decided = judge_required_objects();
+  } else if (is_round_optional_ && !is_decided) {
+    has_optional_round_failed_ = true;
+    forget_answers();
+    is_decided = judge_required_objects();
   }
+  if (!is_decided && start_optional_round()) {
+    return false;
+  }
+  is_round_optional_ = false;
   if (!is_decided && !walk_->get_contested_ids().empty()) {
     PROBE("participant.ancestor_contested");
     contested_ids = walk_->get_contested_ids();
@@ -60,7 +68,23 @@ bool PathCheck::decide_paths(std::vector<InodeId>& contested_ids) {
   return false;
 }
 
+// One searchable path suffices, and a recall for another link of the file can last as long as its
+// holder is cut off. So the other shards first report the paths that need no recall.
+bool PathCheck::start_optional_round() {
+  if (has_optional_round_failed_ || outdated_count_ >= kMaxOutdatedCount || observation_ ||
+      !walk_->has_undecided_hard_link() || walk_->get_unknown_ids().empty()) {
+    return false;
+  }
+  is_round_optional_ = true;
+  for (const InodeId inode_id : query_.optional_ids) {
+    walk_->judge_object(inode_id);
+  }
+  request_answers(/*required_ids=*/{});
+  return true;
+}
+
 void PathCheck::forget_answers() {
+  is_round_optional_ = false;
   calls_.clear();
   walk_.reset();
   answers_.clear();

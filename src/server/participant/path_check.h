@@ -62,6 +62,8 @@ class PathCheck {
  private:
   // Starts a new walk. Returns whether all required objects are decided.
   bool judge_required_objects();
+  // Returns whether it has asked for all unknown ancestors as optional directories.
+  bool start_optional_round();
   [[nodiscard]] bool has_changed(const KeyRange& range) const;
   [[nodiscard]] bool are_answers_outdated() const;
   void record_outdated_answers();
@@ -78,6 +80,8 @@ class PathCheck {
   AncestorWalk::RemoteDirectories answers_;
   std::optional<ChangeLog::Observation> observation_;  // Since before the first call.
   int outdated_count_ = 0;
+  bool is_round_optional_ = false;
+  bool has_optional_round_failed_ = false;
   std::vector<InodeId> changing_ids_;
   std::unique_ptr<AncestorWalk> walk_;
   std::map<ShardId, std::unique_ptr<PeerCall>> calls_;
