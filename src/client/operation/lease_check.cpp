@@ -1,5 +1,7 @@
 #include "client/operation/lease_check.h"
 
+#include <algorithm>
+
 #include "base/probe.h"
 
 namespace epochfs::client {
@@ -9,6 +11,45 @@ namespace {
 // needs, the held ones first, and names the missing ones in a later attempt.
 constexpr size_t kMaxHeldNeedCount = 1024;
 constexpr size_t kMaxNeedCount = 2 * kMaxHeldNeedCount;
+constexpr int kMaxComparedParentCount = 256;
+
+// Returns the weakest lease on the access keys of a directory and its ancestors, at most a pin.
+// Returns LEASE_MODE_NONE unless the credential is known to be able to search them all.
+LeaseMode get_path_mode(Session& session, InodeId directory_id) {
+  LeaseMode mode = proto::LEASE_MODE_PINNED;
+  for (InodeId inode_id = directory_id; inode_id != 0;) {
+    const Inode* inode = session.cache.peek_inode(inode_id);
+    if (inode != nullptr && inode->pin_generation == session.cache.get_pin_generation()) {
+      break;
+    }
+    mode = std::min(mode, session.cache.get_mode({inode_id, kAccessPosition}));
+    if (inode == nullptr || !inode->has_access || !is_readable(mode) ||
+        !session.rights.may_search(inode->access)) {
+      return proto::LEASE_MODE_NONE;
+    }
+    inode_id = inode->get_parent_id();
+  }
+  return mode;
+}
+
+// The pins of any one link suffice. A cut office may hold a directory above another link
+// exclusively, which no session can do on a path that this one has leased.
+InodeId select_parent_to_pin(Session& session, const Inode& file) {
+  InodeId best_id = file.get_parent_id();
+  LeaseMode best_mode = proto::LEASE_MODE_NONE;
+  const auto& parent_ids = file.access.parent_ids();
+  int parent_count = 0;
+  for (auto parent_id = parent_ids.begin();
+       file.has_access && parent_id != parent_ids.end() && best_mode != proto::LEASE_MODE_PINNED &&
+       parent_count < kMaxComparedParentCount;
+       parent_id = std::upper_bound(parent_id, parent_ids.end(), *parent_id), ++parent_count) {
+    if (const LeaseMode mode = get_path_mode(session, *parent_id); mode > best_mode) {
+      best_id = *parent_id;
+      best_mode = mode;
+    }
+  }
+  return best_id;
+}
 
 }  // namespace
 
@@ -81,12 +122,12 @@ void LeaseCheck::require_object_change(InodeId inode_id, bool is_access_changed,
     require_pins(inode->get_parent_id());
     return;
   }
-  // The file's first link may be out of the credential's reach. Only edge saves need the pins.
+  // The selected link may be out of the credential's reach. Only edge saves need the pins.
   const InodeId other_closed_id = std::exchange(closed_ancestor_id_, 0);
   if (needs_.was_denied) {
     is_edge_backed_ = false;
   } else {
-    require_pins(inode->get_parent_id());
+    require_pins(select_parent_to_pin(session_, *inode));
   }
   const bool is_closed = std::exchange(closed_ancestor_id_, other_closed_id) != 0;
   if ((is_closed || needs_.was_denied) && is_satisfied_ && !skips_missing_leases_) {
