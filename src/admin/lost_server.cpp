@@ -78,6 +78,7 @@ Result<std::set<ShardId>> list_unfinished_shards(const proto::ClusterMap& map,
 
 Result<void> declare_servers_lost(AdminConnection& connection,
                                   const std::vector<ServerId>& server_ids, Duration timeout) {
+  connection.refresh_cluster_map();
   RETURN_IF_ERROR(check_servers(connection, server_ids));
   const proto::ClusterMap& map = connection.get_cluster_map();
   proto::Message request;

@@ -62,6 +62,9 @@ Result<void> evict_sessions(admin::AdminConnection& connection, const AdminOptio
     return evict_and_report(connection, options.session_id);
   }
   if (find_site(connection.get_cluster_map(), options.site_name) == nullptr) {
+    connection.refresh_cluster_map();
+  }
+  if (find_site(connection.get_cluster_map(), options.site_name) == nullptr) {
     return make_error(std::errc::invalid_argument, "--site {:?} is not a site of {}",
                       options.site_name, options.config_path.string());
   }
