@@ -1,4 +1,4 @@
-"""A restricted mount cannot read a file while an office is cut off that has another hard link to it.
+"""A restricted mount cannot read a file while an office with another hard link to it is cut off.
 
 Trigger: a builder links a shared file into its own new directory, as `git clone` and `cp -al` do.
 The link is committed, and another mount has recalled the builder's lease on the file. The builder's

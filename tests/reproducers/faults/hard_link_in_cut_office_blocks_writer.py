@@ -2,8 +2,8 @@
 
 Trigger: a builder links a shared file into its own new directory, as `git clone` and `cp -al` do.
 The link is committed, and the owner's mount has recalled the builder's lease on the file. The
-builder's office is then cut off. The owner links the file, by its original name, into a directory of
-its own. The builder's directory has the lowest inode id of the file's parents.
+builder's office is then cut off. The owner links the file, by its original name, into a directory
+of its own. The builder's directory has the lowest inode id of the file's parents.
 Expected: `ln` succeeds. With --control, the builder makes a copy.
 """
 
