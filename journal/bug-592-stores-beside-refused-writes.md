@@ -16,7 +16,8 @@ nothing limits such stores to the session's credit.
 ## Failed attempts
 
 Dropping the pages before the refusal fixed only [bug 594](bug-594-stores-after-refused-writes.md). The GETXATTR that
-announces the write would have to wait for its space. That was not tried.
+announces the write would have to wait for its space. That was not tried: it does not name the write's range. A larger
+credit was rejected, because each refused write can add 1 MiB of stores, so it would only move the threshold.
 
 ## Tests
 

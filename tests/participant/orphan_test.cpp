@@ -99,15 +99,38 @@ TEST_F(Orphan, StaysReadableUntilAnotherSessionDropsItsReference) {
   expect_only_root();
 }
 
-TEST_F(Orphan, SurvivesARevocationAndIsDestroyedWhenTheSessionEnds) {
+TEST_F(Orphan, IsDestroyedAfterTheRevocationOfItsLastReader) {
   shard.acquire_range(kReader, make_object_range(file_id), kShared);
   shard.send_acquire(kWriter, make_object_range(file_id), kExclusive);
   shard.revoke_recall(kReader, shard.take_recalls(kReader).at(0).generation());
   delete_file();
+  expect_only_root();
+}
+
+TEST_F(Orphan, SurvivesARevocationAndIsDestroyedWhenTheSessionEnds) {
+  writer.unlink_object(kRootInodeId, "file", file_id);
+  writer.commit_changes();
+  // The writer keeps the status, so its edge logs may still change the orphan.
+  const KeyRange access_range = make_key_range(file_id, kAccessPosition);
+  shard.relinquish_range(kWriter, access_range, {file_id});
+  shard.acquire_range(kWriter, access_range, kShared);
+  const PendingReply reply = shard.send_acquire(kReader, access_range, kExclusive);
+  shard.revoke_recall(kWriter, shard.take_recalls(kWriter).at(0).generation());
+  EXPECT_TRUE(*reply);
+  shard.end_session(kReader);
   shard.run_for();
   EXPECT_EQ(shard.count_records(RecordPrefix::kOrphan), 1);
-  shard.end_session(kReader);
+  shard.end_session(kWriter);
   expect_only_root();
+}
+
+TEST_F(Orphan, RevocationKeepsTheReferenceToADirectory) {
+  const KeyRange access_range = make_key_range(kRootInodeId, kAccessPosition);
+  shard.acquire_range(kReader, access_range, kShared);
+  const PendingReply reply = shard.send_acquire(kWriter, access_range, kExclusive);
+  shard.revoke_recall(kReader, shard.take_recalls(kReader).at(0).generation());
+  EXPECT_TRUE(*reply);
+  EXPECT_EQ(shard.count_lease_runs(kReader), 1);
 }
 
 TEST_F(Orphan, LinkingItAgainPreventsItsDestruction) {

@@ -51,6 +51,30 @@ LeaseLimits take_step_limits(const LeaseTable& leases, const LeaseLimits& limits
   return step_limits;
 }
 
+// Returns the parts of `revoked_ranges` to which the session's edge logs need no reference. Those
+// may change each object whose status the session still holds, and only the last one of a range can
+// have that key outside it. A restricted credential may also need a directory to prove a path.
+std::vector<LeaseRange> list_unneeded_references(const ShardTables& tables, SessionId session_id,
+                                                 const std::vector<KeyRange>& revoked_ranges) {
+  std::vector<LeaseRange> references;
+  for (KeyRange range : revoked_ranges) {
+    if (range.end.position == kStatusPosition &&
+        is_readable(tables.leases.get_mode(session_id, range.end))) {
+      range.end.position = kAccessPosition;
+    }
+    std::vector<InodeId> directory_ids;
+    collect_directory_ids(tables.objects, round_up_to_object(range.begin),
+                          round_up_to_object(range.end), directory_ids);
+    for (const InodeId inode_id : directory_ids) {
+      references.push_back({{range.begin, {inode_id, kAccessPosition}}});
+      range.begin = {inode_id, kStatusPosition};
+    }
+    references.push_back({range});
+  }
+  std::erase_if(references, [](const LeaseRange& lease) { return lease.range.is_empty(); });
+  return references;
+}
+
 }  // namespace
 
 LeaseService::LeaseService(ShardContext& context, ShardTables& tables, OrphanCollector& orphans,
@@ -190,19 +214,28 @@ void LeaseService::revoke_leases(const proto::RevokeRequest& request) {
   const LeaseLimits step_limits = take_step_limits(tables_.leases, *limits, progress.next_key);
   lower_directories_to_pins(session_id, step_limits);
   std::vector<LeaseRange> revoked;
+  std::vector<KeyRange> referenced_ranges;
   step_limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
     tables_.leases.visit_leases(session_id, range, [&](const KeyRange& run, LeaseMode held_mode) {
       if (survives_expiry(held_mode)) {
         progress.has_surviving_lease = true;
       } else if (contains_access_key(run)) {
-        // The edge logs may change any object that the session had open.
         revoked.push_back({run, std::max(limit, proto::LEASE_MODE_REFERENCED)});
+        if (limit == proto::LEASE_MODE_NONE && is_readable(held_mode)) {
+          referenced_ranges.push_back(run);
+        }
       } else {
         revoked.push_back({run, limit});
       }
     });
   });
   tables_.leases.lower_leases(session_id, revoked);
+  const std::vector<LeaseRange> references =
+      list_unneeded_references(tables_, session_id, referenced_ranges);
+  tables_.leases.lower_leases(session_id, references);
+  for (const LeaseRange& reference : references) {
+    orphans_.recheck_orphans(reference.range);
+  }
   if (progress.next_key != kAllKeys.end) {
     // The coordinator requests each step, so that none overtakes a recovery that has begun.
     recalls_.repeat_recall(session_id, request.generation());
