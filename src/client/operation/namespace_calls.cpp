@@ -298,10 +298,18 @@ Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::strin
   if (mode == RenameMode::kNoReplace && target.child_id != 0) {
     return make_exists_error(target_name);
   }
-  if (source.child_id == target.child_id) {
+  if (source.child_id == target.child_id && !entry_check_) {
     return {};
   }
   check.require_object_change(source.child_id, true, source_parent_id);
+  if (source.child_id == target.child_id) {
+    // Nothing changes, but the kernel moves the dentries that it has found, which may be outdated.
+    RETURN_IF_ERROR(wait_for_leases(check));
+    ASSIGN_OR_RETURN(const Inode* const child, get_inode(source.child_id));
+    RETURN_IF_ERROR(run_entry_check(source_parent_id, source_name, child, target_parent_id));
+    return run_entry_check(target_parent_id, target_name, child,
+                           is_exchange ? source_parent_id : 0);
+  }
   if (target.child_id != 0) {
     check.require_object_change(target.child_id, true, target_parent_id);
   }
