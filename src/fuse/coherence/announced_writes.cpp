@@ -8,12 +8,16 @@
 // A truncation, chown or getxattr sends the same request. The daemon identifies the call only if
 // it would have to wait.
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 #include <array>
 #include <utility>
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
+#include "fuse/process/call_registers.h"
+#include "fuse/process/thread_status.h"
 
 namespace epochfs::fuse {
 
@@ -33,6 +37,7 @@ Result<bool> Coherence::announce_write(Request& request, client::Operation& oper
       state->second.refused_thread_id == request.thread_id) {
     return false;
   }
+  RETURN_IF_ERROR(write_back_overwritten_pages(request, operation, inode_id));
   if (!request.data_change && is_ready_for_write(operation, inode_id)) {
     record_announcement(request, inode_id, inode->reported.size_bytes);
     return true;
@@ -48,6 +53,46 @@ Result<bool> Coherence::announce_write(Request& request, client::Operation& oper
   RETURN_IF_ERROR(confirm_size(request, operation, inode_id));
   record_announcement(request, inode_id, inode->reported.size_bytes);
   return true;
+}
+
+// A write that covers a hole can fail with ENOSPC after its copy, and the write-back of a dirty
+// page would still apply its data. So the pages of its range are written back and dropped first.
+Result<void> Coherence::write_back_overwritten_pages(Request& request, client::Operation& operation,
+                                                     InodeId inode_id) {
+  const std::optional<client::InodeView> view = operation.peek_attributes(inode_id);
+  const auto covers_hole = [&](const ByteRange& range) {
+    return find_hole_offset(*view->status, range.begin).value_or(UINT64_MAX) <
+           std::min(range.end, view->get_size_bytes());
+  };
+  if (request.is_classified || !view || !reserved_ids_.contains(inode_id) ||
+      !may_have_pages(inode_id) || !covers_hole(kAllPages)) {
+    return {};
+  }
+  const std::string call_text = read_call_text(request.thread_id);
+  if (call_text == kRunningCallText) {
+    runtime_.start_timer(kSleepPollInterval, lifetime_.guard_callback(make_resume_task(request)));
+    return tl::unexpected(Error{kPostponed});
+  }
+  request.is_classified = true;
+  const std::optional<CallRegisters> call = parse_call_registers(call_text);
+  if (!call || (call->number != SYS_write && call->number != SYS_pwrite64)) {
+    return {};
+  }
+  const std::optional<uint64_t> offset =
+      call->number == SYS_pwrite64
+          ? call->arguments[3]
+          : read_descriptor_field(request.thread_id, call->arguments[0], "pos:");
+  const uint64_t size_bytes = call->arguments[2];
+  // A dirty page has reserved the space for a write within it.
+  if (!offset || (*offset % options_.page_bytes) + size_bytes <= options_.page_bytes) {
+    return {};
+  }
+  const ByteRange range{*offset, *offset + size_bytes};
+  if (!covers_hole(range)) {
+    return {};
+  }
+  drop_pages(inode_id, range, make_resume_task(request));
+  return tl::unexpected(Error{kPostponed});
 }
 
 bool Coherence::is_ready_for_write(client::Operation& operation, InodeId inode_id) {

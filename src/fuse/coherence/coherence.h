@@ -638,6 +638,8 @@ class Coherence final : public client::UpperCache {
   Result<bool> prepare_announced_write(Request& request, client::Operation& operation,
                                        InodeId inode_id);
   void record_reader(const Request& request, InodeId inode_id);
+  Result<void> write_back_overwritten_pages(Request& request, client::Operation& operation,
+                                            InodeId inode_id);
   Result<void> exclude_readers(Request& request, InodeId inode_id);
   void record_announcement(const Request& request, InodeId inode_id, uint64_t size_bytes,
                            bool is_misplaced = false);

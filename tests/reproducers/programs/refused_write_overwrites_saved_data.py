@@ -3,6 +3,7 @@
 Trigger: no fault, one thread. On a full file system it stores one byte through a mapping of a saved
 file. It then overwrites the rest of that page with a write that also extends the file.
 With --after-hole, the write instead starts in a hole before that page, and covers the stored byte.
+With --write or --writev, that call replaces pwrite.
 Expected: the write fails and changes nothing, or returns the number of bytes that it has changed.
 Control: the thread loads that byte instead.
 """
@@ -21,6 +22,15 @@ PAGE_OFFSET = 2 * BLOCK_BYTES if "--after-hole" in sys.argv else 0
 WRITE_BYTES = PAGE_OFFSET + 2 * BLOCK_BYTES - 1
 
 
+def write_data(descriptor, data, offset):
+    os.lseek(descriptor, offset, os.SEEK_SET)
+    if "--writev" in sys.argv:
+        return os.writev(descriptor, [data])
+    if "--write" in sys.argv:
+        return os.write(descriptor, data)
+    return os.pwrite(descriptor, data, offset)
+
+
 def write_and_save(path, shared_count):
     descriptor = os.open(path, os.O_RDWR)
     mapping = mmap.mmap(descriptor, 0)
@@ -29,7 +39,7 @@ def write_and_save(path, shared_count):
     if not IS_CONTROL:
         mapping[PAGE_OFFSET] = ord("s")
     try:
-        shared_count[0] = os.pwrite(descriptor, b"w" * WRITE_BYTES, 1)
+        shared_count[0] = write_data(descriptor, b"w" * WRITE_BYTES, 1)
     except OSError as error:
         assert error.errno == errno.ENOSPC
     assert shared_count[0] < WRITE_BYTES
