@@ -31,6 +31,8 @@ kernel model sends the GETXATTR, and no longer excuses the gap of an announced w
 `AKilledWriteBeyondAnOutdatedSizeZeroesNoData` covers the killed write, by the source of Linux 6.12. On Linux
 7.3 that write did not sleep on the fill, so no cluster test shows it.
 
+Without `follow_killed_write`, that test loads zeros in the model of Linux 6.18.
+
 ## Cost
 
 One more request per write through `O_RDWR`, per truncation and per `fallocate`, and one read of `/proc`

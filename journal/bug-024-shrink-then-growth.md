@@ -23,7 +23,7 @@ A daemon without root now applies the smaller size itself; see [bug
 264](bug-264-unprivileged-read-past-end.md).
 
 If no refresh could reach the file within 1 s, the caller applied that size, and truncated the pages unobserved. Now no
-caller gets the smaller size of a file that is open with `O_RDWR`. A lookup or `stat` gets a reply that the kernel ignores. Any other call waits
+caller gets the smaller size of an open file. A lookup or `stat` gets a reply that the kernel ignores. Any other call waits
 for ten attempts, and then fails with `ESTALE`. The fix of [bug 535](bug-535-temporary-name-blocks-root.md) makes those
 attempts independent of the root's lock.
 
@@ -33,11 +33,17 @@ gave `EIO` because the refresh slept briefly at the end of the probe.
 A recall restarts up to eight times for a fill on which a local truncation sleeps. With four, seed
 6000000621 gave `EIO`.
 
+The fix of [bug 582](bug-582-unreachable-shrunk-file-gives-estale.md) had exempted files without an `O_RDWR` descriptor, and is
+undone. A concurrent `stat` made the kernel ignore the reader's reply, so it padded each fill up to its old size.
+
 ## Tests
 
 The seeds of `kernel_model_test` pass. Two directed tests in `page_cache_race_test.cpp` mark the error as
 an expected failure. No script shows the loss on a real kernel.
-`EventOrder.NoReaderReceivesTheSmallerSizeOfAnUnreachableFile` covers the refusal.
+`EventOrder.NoReaderReceivesTheSmallerSizeOfAnUnreachableFile` covers the refusal. It fails without `withhold_smaller_size`.
+
+With that exemption, `tests/reproducers/mount/unreachable_shrunk_file_returns_zeros.py` had 40 wrong reads of 40 in two
+runs. It has none without it.
 
 ## Cost
 
@@ -47,7 +53,6 @@ descriptors, as after `umount -l`, I/O on such a file that another mount has shr
 ## What remains
 
 That error. `truncate_inode_pages_range` sleeps on the page and clears it after the reply, so only a
-failed fill keeps it from being used. Without an `O_RDWR` descriptor, the caller still truncates the pages of an unreachable
-file. That loses no store, but by the code a read can return zeros if the caller is preempted until after the next extension.
+failed fill keeps it from being used.
 
 One of 3,000 seeds of the resize workload gave that `EIO`.

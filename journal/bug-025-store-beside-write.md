@@ -44,3 +44,13 @@ The interval between the kill and that `close`, and a fault between a failed WRI
 page. `request_wait_answer` withdraws each unread request of a killed thread, and `fuse_fill_write_pages`
 copies regardless, so the daemon receives nothing. That pytest case and
 `ALoadDoesNotShowAKilledCachedWrite` are expected failures.
+
+By the source of Linux 6.1, no fix exists while such a write uses the page cache:
+
+- Before the copy, only `file_remove_privs` can fail the call. It ignores a withdrawn GETXATTR, and a signal can also follow
+  the reply. The daemon gets no event between the copy and a load.
+- `fuse_send_write_pages` then only clears the valid flag, and leaves the page mapped.
+
+On the latest test kernel, Linux 7.3.0, the pytest case passed in 6 of 6 runs, also with the daemon from before the last
+changes. There the page leaves the mapping during the kill although the daemon is paused, as `/proc/self/smaps` showed. So
+its expected failure depends on the kernel, and is not strict. That of the kernel model is.

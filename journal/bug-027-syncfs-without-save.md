@@ -65,6 +65,8 @@ it is copied. On Linux 7.3, `syncfs` likewise returned on an isolated mount:
 `test_syncfs_saves_with_the_sync_mode_that_needs_no_root` replaces an expected failure, and passes. It selects
 the mode by its option, as root. `SavedMutations.AWriteBackIsSavedWithoutACaller` covers the immediate save.
 
+Without that save, `AWriteBackIsSavedWithoutACaller` reads the old data.
+
 ## Cost
 
 Without root, each change takes a round trip to the edges, or to the servers in an office without edges.

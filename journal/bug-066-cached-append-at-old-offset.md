@@ -23,6 +23,14 @@ pages are dropped before the call copies. A write-back gets the file's bytes whe
 those of the append. `EINTR` is left for a known append that is concurrent with another mount's, if
 another thread has filled a page or the caller maps the file.
 
+Two more defects were found by a developer (a model):
+
+- A mapping could fill and dirty the last page of the file while the append was stalled. If a `stat` then raised the size
+  before that page's write-back, its padding replaced the appended record with zeros. Filled pages are now written back and
+  dropped before the append is applied.
+- The wait for earlier reads omitted each fill that had ever waited for a resize, such as the previous append. Those reads
+  then returned the copy. It now omits a fill only while that resize exists.
+
 ## Tests
 
 `tests/reproducers/kernelplan/cached_append_visible_at_old_offset.py` passed in 2 of 2 runs. Bugs 308 and
@@ -32,10 +40,18 @@ another thread has filled a page or the caller maps the file.
 before, and 1, 0 and 0 in three runs after.
 `test_store_saves_no_cached_append_of_a_hidden_caller_at_an_old_offset` covers the write-back.
 
+On an overloaded machine, that script had 18 wrong readers in 8 runs before the second of those fixes, and none in 12 after.
+`AFillThatHasFollowedAMisplacedAppendDoesNotShowTheNextOne` fails without it.
+`tests/reproducers/programs/write_back_zeroes_relocated_append.py` lost its record in 2 of 2 runs before the first, and in 0 of
+3 after.
+
 ## Cost
 
 An append through `O_RDWR` after `fcntl`, or with `RWF_APPEND`, can fail with `EINTR` after another mount
 has changed the size. stdio does not repeat it.
+
+If a page was filled during a misplaced append, that append waits for a write-back. If it has also locked its last page, it
+waits for 100 ms and a scan of all threads. On an overloaded machine, the longest delay seen was 2.4 s.
 
 ## Failed attempts
 
@@ -51,6 +67,6 @@ protocol.
 
 ## What remains
 
-That `EINTR`. For an untraceable caller, a load, a `sendfile` and rarely a `read` can return the record at
-the old end; the cause for `read` was not found. A store to those bytes is lost if it precedes the copy or
-equals the copied byte. The script above is an expected failure.
+That `EINTR`. For an untraceable caller, a load or a `sendfile` can return the record at the old end. By the code, so can a
+`read` that is admitted because the append is stalled. A store to those bytes is lost if it precedes the copy or equals the
+copied byte. The follower script stays listed as a race.

@@ -30,6 +30,8 @@ excuse exactly that refusal.
 
 `AFaultSucceedsBesideARefreshThatStallsAfterItsTruncation` covers the refresh.
 
+The first test fails without the check of the thread's state, and the last without `has_refresh_truncated`.
+
 ## Cost
 
 None.

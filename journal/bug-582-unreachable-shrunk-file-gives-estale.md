@@ -1,6 +1,6 @@
 # Bug 582: reads of an unreachable file fail after another mount's truncation
 
-Status: fixed.
+Status: open.
 
 Found by an independent tester (a model).
 
@@ -12,14 +12,17 @@ Without root, and after `umount -l` or with a root that the daemon may not searc
 
 The fix of bug 24 refused the smaller size even for a file without an `O_RDWR` descriptor, which has no store to lose.
 
-## Fix
+## Failed attempt
 
-For such a file the caller applies that size again. The next `open` waits for its thread.
+For such a file the caller applied that size again. Beside a `stat`, its reads then returned zeros beyond the end; see
+[bug 24](bug-024-shrink-then-growth.md). The daemon cannot see whether the kernel has ignored a reply without reaching the
+inode, so the change was undone in favor of the error.
 
 ## Tests
 
-`tests/reproducers/mount/unprivileged_read_after_lazy_unmount_gives_estale.py` passes, also with `--closed-root`.
+`tests/reproducers/mount/unprivileged_read_after_lazy_unmount_gives_estale.py` is an expected failure. It also fails with
+`--closed-root`.
 
 ## Cost
 
-The second remaining case of bug 24.
+Those reads fail until the last `close` of the file.

@@ -327,7 +327,7 @@ os.pwrite(1, buffer, 0)
 """
 
 fails_before_close = pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="bug 25: the load can precede the writer's close"
+    raises=AssertionError, strict=False, reason="bug 25: a kernel can keep the page mapped"
 )
 
 
