@@ -31,6 +31,10 @@ A truncation or `utimensat` on the same mount no longer counts as a change of pe
 a hidden root, twice in seed 6007100454. Nor does a hidden root restart for a `chmod` of its own
 directory that it could already search only by a capability.
 
+In seed 939, a second recall of a directory restarted a hidden root for the same closing again, because each recall forgot
+all checks. Such a caller is now compared only with the states that were recalled since its last check. That seed failed before,
+and passes.
+
 Two different reasons, and the calls of hidden callers, still give the error. Delaying recalls during a restart was
 rejected: the restart waits for leases itself, so two mounts could deadlock. A placeholder for each hidden lookup of a
 moved directory was rejected too, because an `O_PATH` descriptor would keep it.
