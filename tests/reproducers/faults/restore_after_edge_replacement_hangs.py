@@ -69,4 +69,4 @@ def run_case():
         return "data", output
 
 
-run_reproducer(run_case)
+run_reproducer(run_case, needs_disk=True)

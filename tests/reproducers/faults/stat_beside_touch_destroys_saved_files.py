@@ -124,4 +124,4 @@ def run_case():
     return expected, next((result for result in results if result != expected), expected)
 
 
-run_reproducer(run_case)
+run_reproducer(run_case, needs_disk=True)

@@ -17,8 +17,9 @@ BUG_EXIT_STATUS = 10
 TIMEOUT_SECONDS = 400
 NAMESPACE_VARIABLE = "EPOCHFS_REPRODUCER_IS_ISOLATED"
 # On a shared disk, the duration of each commit would depend on the writes of other programs.
+TMPFS_SCRIPT = 'mount -t tmpfs -o size=32g,mode=755 tmpfs "$TMPDIR" || exit'
 INIT_SCRIPT = """
-ip link set lo up && mount -t tmpfs -o size=32g,mode=755 tmpfs "$TMPDIR" && "$@"
+ip link set lo up && "$@"
 exit_status=$?
 for directory in ${EPOCHFS_LOG_COPY:+"$TMPDIR"/*/cluster/log}; do
   cp -rT "$directory" "$EPOCHFS_LOG_COPY"
@@ -37,12 +38,14 @@ def make_outcome(is_correct, expected, actual):
     return Outcome(is_correct, f"expected: {expected}; got: {actual}")
 
 
-def run_in_namespaces():
+def run_in_namespaces(needs_disk):
     """Runs the script again, below a shell that reaps orphans, and returns its exit status."""
     namespaces = ["--pid", "--kill-child", "--mount-proc", "--net"]
+    init_script = INIT_SCRIPT if needs_disk else TMPFS_SCRIPT + INIT_SCRIPT
     with tempfile.TemporaryDirectory(prefix="") as directory:
+        os.chmod(directory, 0o755)
         return subprocess.call(
-            ["unshare", *namespaces, "bash", "-c", INIT_SCRIPT, "init", sys.executable, *sys.argv],
+            ["unshare", *namespaces, "bash", "-c", init_script, "init", sys.executable, *sys.argv],
             env={**os.environ, "TMPDIR": directory, NAMESPACE_VARIABLE: "1"},
             stdin=subprocess.DEVNULL,
             timeout=TIMEOUT_SECONDS + 60,
@@ -67,10 +70,13 @@ def drop_privileges():
     os.execvp(command[0], [*command, sys.executable, *sys.argv])
 
 
-def run_reproducer(run_case, is_unprivileged=False):
-    """`run_case()` returns an Outcome, or the pair (expected, actual)."""
+def run_reproducer(run_case, is_unprivileged=False, needs_disk=False):
+    """`run_case()` returns an Outcome, or the pair (expected, actual).
+
+    `needs_disk` is for a race that the short commits on a tmpfs make rarer.
+    """
     if NAMESPACE_VARIABLE not in os.environ:
-        sys.exit(run_in_namespaces())
+        sys.exit(run_in_namespaces(needs_disk))
     detach_inherited_mounts()
     if is_unprivileged and os.geteuid() == 0:
         drop_privileges()
