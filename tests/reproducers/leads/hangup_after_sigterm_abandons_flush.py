@@ -39,4 +39,4 @@ def check_shutdown():
         return make_outcome(actual == expected, expected, actual)
 
 
-run_reproducer(check_shutdown)
+run_reproducer(check_shutdown, needs_disk=True)

@@ -76,4 +76,4 @@ def check_disk_replacement():
         )
 
 
-run_reproducer(check_disk_replacement)
+run_reproducer(check_disk_replacement, needs_disk=True)
