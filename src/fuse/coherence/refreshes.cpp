@@ -52,8 +52,8 @@ Result<void> Coherence::open_unreachable_inode(Request& request, InodeId inode_i
   }
   ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
   std::optional<std::string> path = inodes_.find_path(inode_id);
-  const bool is_unknown = call.kind == SystemCallKind::kUnknown;
-  if ((!call.is_lock_free && !is_unknown) || !path) {
+  const bool may_hold_lock = call.kind == SystemCallKind::kUnknown || call.may_hold_lock();
+  if ((!call.is_lock_free && !may_hold_lock) || !path) {
     return {};
   }
   PROBE("fuse.inode_opened_by_path");
@@ -63,7 +63,7 @@ Result<void> Coherence::open_unreachable_inode(Request& request, InodeId inode_i
   const Task resume_once = [resume = std::make_shared<Task>(make_resume_task(request))] {
     std::exchange(*resume, [] {})();
   };
-  if (is_unknown) {
+  if (may_hold_lock) {
     runtime_.start_timer(kPathTimeout, lifetime_.guard_callback(resume_once));
   }
   kernel_.look_up_path(std::move(*path), [this, resume_once, held = request.shared_from_this()](
