@@ -30,6 +30,7 @@ others were no majority left the leak in that case, and caused bug 455. That mec
 `tests/reproducers/permissions/cut_mount_sends_to_revoked_edge.py` showed the bug on 0.2.0 for the tester, and
 passed in one run with the fix. So did the script of bug 292. `RefillAfterTheLease.*` replaces the disks of all edges,
 and checks the messages, the recovery and the export. `EpochEncryption.*` covers wrong keys and damaged epochs.
+The first test of `RefillAfterTheLease` fails without the encryption, and the second without the decryption for an export.
 
 ## Cost
 

@@ -18,12 +18,12 @@ only to learn whether it had exited.
 It reads `/proc/TID/status`.
 
 Fills on a full file system, beside a hole punch and beside a cached write read that file for a thread
-that need not be waiting. Another thread now reads it. No test shows that deadlock, which Linux 7.3 cannot
-have.
+that need not be waiting. Another thread now reads it.
 
 ## Tests
 
-`EventOrder.ARestartInspectsOnlyItsOwnThread`.
+`EventOrder.ARestartInspectsOnlyItsOwnThread`. The three tests `EventOrder.*DefersItsInspection` cover those fills, and
+fail if `inspect_thread` reads the file itself. No test shows the deadlock, which Linux 7.3 cannot have.
 
 ## Cost
 

@@ -26,7 +26,7 @@ object and its ancestors. A proof replaces only the knowledge of the name, and n
 `tests/reproducers/permissions/moved_directory_loses_search_only_path.py` passes.
 `ReachedObject.StaysUsableAfterAMoveBeneathSearchOnlyDirectoriesAndANewSession` adds a file, an unknown sibling and
 a closed ancestor. `ReachedObject.StaysUsableAfterAMoveIfItWasPrefetchedOrCreated` covers the objects that the first fix
-gave no proof.
+gave no proof. Both fail if the shard ignores proofs. The second also fails without those of prefetched objects, or of fresh ids.
 
 ## Cost
 

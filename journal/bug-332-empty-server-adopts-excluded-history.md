@@ -23,7 +23,7 @@ majority of that shard's servers with it.
 ## Tests
 
 `tests/reproducers/operator/empty_server_adopts_excluded_history.py` and
-`MapHistory.EmptyServerDoesNotAdoptTheHistoryOfAMinority` pass.
+`MapHistory.EmptyServerDoesNotAdoptTheHistoryOfAMinority` pass. The latter fails without the check of the majority.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Bug 420: a failed direct write truncates another mount's appends
 
-Status: fixed.
+Status: partly fixed.
 
 Found by a developer (a model) who read the kernel's source.
 
@@ -32,7 +32,8 @@ recent size of the kernel fails with `ESTALE`.
 
 One read of `/proc` for a truncation to an outdated size. An untraceable `ftruncate` can fail with `ESTALE` if
 another mount resizes the file between its two requests, and its size is one that the file has just had. The
-kernel model excuses that error.
+random seeds of the kernel model excuse that error, and `RemoteChange.AHiddenThreadTruncatesToARecentSizeBesideAnAppend`
+is its expected failure.
 
 ## What remains
 

@@ -23,6 +23,9 @@ The daemon moves each outdated dentry on the path to a temporary name, from the 
 `test_two_rotations_on_one_path_during_an_expiry_keep_the_mounts` passes too. It also did with the first version, because the
 update of the higher name normally ends first.
 
+`RemoteChange.AnUpdateBeneathTwoRotationsInvalidatesNoDentry` updates the lowest directory first, in the kernel model. It
+fails if the daemon moves no dentry, only one, or only that of the last name.
+
 ## Cost
 
 One lookup per outdated dentry on the path, after a new session. Not measured.

@@ -13,6 +13,7 @@ namespace {
 
 constexpr pid_t kCallerThreadId = 1;
 constexpr pid_t kDaemonThreadId = 2;
+constexpr pid_t kWriterThreadId = 3;
 
 // Completes no effect by itself.
 class RecordingKernel final : public Kernel {
@@ -43,7 +44,7 @@ class RecordingKernel final : public Kernel {
   void release_inodes(std::vector<UnusedInode>) override {}
   void look_up_path(std::string, PathCallback) override {}
   void read_arguments(const SystemCall&, PathListCallback) override {}
-  void run_inspection(Task, Task) override {}
+  void run_inspection(Task work, Task) override { inspections.push_back(std::move(work)); }
   void look_up_arguments(const SystemCall&, std::function<void(bool)>) override {}
   [[nodiscard]] std::set<std::string> list_mount_point_names() const override { return {}; }
   [[nodiscard]] bool has_direct_mappings() const override { return false; }
@@ -59,6 +60,7 @@ class RecordingKernel final : public Kernel {
   mutable std::vector<pid_t> inspected_thread_ids;
   std::vector<Refresh> refreshes;
   std::vector<Task> page_jobs;
+  std::vector<Task> inspections;
 };
 
 class EventOrder : public testing::Test {
@@ -78,6 +80,22 @@ class EventOrder : public testing::Test {
     request->thread_id = thread_id;
     coherence_.start_request(*request);
     return request;
+  }
+
+  // A fill needs the system call of `thread_id`, which may be in execve and wait for a FLUSH. So
+  // only an inspection may read it, outside the lock of the handlers.
+  void check_fill_defers_inspection(const OpenMode& mode, pid_t thread_id) {
+    kernel_.inspected_thread_ids.clear();
+    const RequestPointer fill =
+        start_request(kCallerThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
+    const auto read_page = [&](client::Operation& operation) {
+      return coherence_.read_data(*fill, operation, mode);
+    };
+    EXPECT_THAT(writer_.run_attempt(read_page), FailsWith(kPostponed));
+    ASSERT_THAT(kernel_.inspected_thread_ids, testing::IsEmpty());
+    ASSERT_EQ(kernel_.inspections.size(), 1);
+    kernel_.inspections.back()();
+    EXPECT_EQ(kernel_.inspected_thread_ids, std::vector{thread_id});
   }
 
   SimulatedCluster cluster_;
@@ -108,6 +126,32 @@ TEST_F(EventOrder, ARestartInspectsOnlyItsOwnThread) {
     ASSERT_FALSE(coherence_.restart_truncating_open(*start_request(thread_id), file_id_));
     ASSERT_EQ(kernel_.inspected_thread_ids, std::vector{thread_id});
   }
+}
+
+TEST_F(EventOrder, AFillOnAFullFileSystemDefersItsInspection) {
+  const OpenMode mode = coherence_.open_file(kCallerThreadId, file_id_, O_RDWR);
+  coherence_.get_inodes().find_inode(file_id_)->has_refused_pages = true;
+  check_fill_defers_inspection(mode, kCallerThreadId);
+}
+
+TEST_F(EventOrder, AFillBesideAHolePunchDefersItsInspection) {
+  const OpenMode mode = coherence_.open_file(kCallerThreadId, file_id_, O_RDWR);
+  const RequestPointer punch =
+      start_request(kWriterThreadId, {.kind = RequestKind::kMutation, .file_id = file_id_});
+  ASSERT_OK(writer_.run_attempt([&](client::Operation& operation) {
+    return coherence_.allocate_range(*punch, operation, 0, 4 * kKiB, {.is_zeroing = true});
+  }));
+  check_fill_defers_inspection(mode, kWriterThreadId);
+}
+
+TEST_F(EventOrder, AFillBesideACachedWriteDefersItsInspection) {
+  const OpenMode mode = coherence_.open_file(kCallerThreadId, file_id_, O_RDWR);
+  const RequestPointer announcement = start_request(kWriterThreadId);
+  ASSERT_OK(writer_.run_attempt([&](client::Operation& operation) {
+    return coherence_.announce_write(*announcement, operation, file_id_);
+  }));
+  ASSERT_OK(writer_.write_file("/d/file", 0, "data"));
+  check_fill_defers_inspection(mode, kWriterThreadId);
 }
 
 // A recall would wait for that job, and the truncation for the recall.

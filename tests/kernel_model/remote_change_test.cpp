@@ -1,0 +1,135 @@
+// Another client changes objects that are in use on this mount.
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
+#include <chrono>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/client_fixture.h"
+#include "kernel_model/linux/dentry_cache.h"
+#include "kernel_model/linux/file_calls.h"
+#include "kernel_model/linux/path_calls.h"
+#include "kernel_model/simulated_mount.h"
+
+namespace epochfs::kernel_model {
+namespace {
+
+using namespace std::chrono_literals;
+
+bool is_hashed(const DentryPointer& dentry) {
+  return find_dentry({dentry->parent, dentry->name}) == dentry;
+}
+
+// The parameter is the kernel version.
+class RemoteChange : public testing::TestWithParam<int> {
+ protected:
+  void TearDown() override {
+    start_thread([this] {
+      dentries_.clear();
+      file_ = {};
+    });
+    ASSERT_TRUE(cluster_.get_world().run_until(
+        [&] {
+          mount_.drop_dentries();
+          return !machine_.scheduler.has_threads() && !machine_.connection.has_requests();
+        },
+        60s));
+  }
+
+  Thread& start_thread(const Task& body) {
+    is_thread_running_ = true;
+    return machine_.scheduler.start_thread("program", [this, body] {
+      body();
+      is_thread_running_ = false;
+    });
+  }
+
+  void join_thread() {
+    ASSERT_TRUE(cluster_.get_world().run_until([&] { return !is_thread_running_; }, 60s));
+  }
+
+  SimulatedCluster cluster_{{.wan_link = {.latency = 100us}}};
+  TestClient& remote_ = add_writer(cluster_, "/d");
+  History history_;
+  SimulatedMount mount_{
+      cluster_, 0, {.kernel_version = GetParam(), .reclaim_interval = 10s}, history_};
+  Machine& machine_ = mount_.get_machine();
+  std::vector<DentryPointer> dentries_;
+  File file_;
+  bool is_thread_running_ = false;
+};
+
+// d_invalidate unhashes a dentry whose revalidation fails, and detaches the mounts beneath it.
+TEST_P(RemoteChange, AnUpdateBeneathTwoRotationsInvalidatesNoDentry) {
+  for (const std::string path : {"d/current", "d/next", "d/next/current", "d/next/next"}) {
+    ASSERT_OK(remote_.create_directory('/' + path));
+    start_thread(
+        [&] { dentries_.push_back(walk_path(machine_, path, /*is_forced=*/false).value()); });
+    join_thread();
+  }
+  const auto list_names = [&] {
+    std::vector<std::string> names(dentries_.size());
+    std::ranges::transform(dentries_, names.begin(), &Dentry::name);
+    return names;
+  };
+  bool are_renames_complete = false;
+  start_thread([&] {
+    machine_.scheduler.wait_until("unhashed dentry", [&] {
+      return are_renames_complete || !std::ranges::all_of(dentries_, is_hashed);
+    });
+    EXPECT_TRUE(are_renames_complete) << "a dentry was invalidated";
+  });
+  for (const std::string parent_path : {"/d", "/d/current"}) {
+    EXPECT_TRUE(remote_.rename_path(parent_path + "/current", parent_path + "/previous"));
+    EXPECT_TRUE(remote_.rename_path(parent_path + "/next", parent_path + "/current"));
+  }
+  // A new session updates all directories at once. Here the update of the lowest one comes first.
+  EXPECT_TRUE(remote_.run_attempt([&](client::Operation& operation) {
+    return operation.update_watchers(std::vector{dentries_.back()->inode->id});
+  }));
+  are_renames_complete = true;
+  machine_.scheduler.wake_threads();
+  join_thread();
+  EXPECT_THAT(list_names(), testing::ElementsAre("previous", "current", "previous", "current"));
+}
+
+// The append lies between the GETXATTR and the SETATTR of the truncation.
+TEST_P(RemoteChange, AHiddenThreadTruncatesToARecentSizeBesideAnAppend) {
+  ASSERT_OK(remote_.create_file("/d/file", "a"));
+  start_thread([&] { file_ = open_file(machine_, "d/file", O_WRONLY).value(); });
+  join_thread();
+  std::set<int> error_numbers;
+  for (Duration delay = 0ms; delay < 400ms; delay += 20ms) {
+    start_thread([&] { ASSERT_OK(truncate_file(file_, 1)); });
+    join_thread();
+    ASSERT_OK(remote_.write_file("/d/file", 1, "b"));
+    Thread& thread = start_thread([&] {
+      if (const Result<void> result = truncate_file(file_, 3); !result) {
+        error_numbers.insert(static_cast<int>(result.error().code));
+      }
+    });
+    thread.is_hidden = true;
+    thread.scheduling_delay = 40ms;
+    cluster_.run_for(delay);
+    for (const uint64_t offset : {2, 3}) {
+      EXPECT_TRUE(remote_.write_file("/d/file", offset, "c"));
+      machine_.scheduler.start_thread("fstat", [&] { EXPECT_TRUE(stat_file(file_)); });
+      cluster_.run_for(5ms);
+    }
+    join_thread();
+    cluster_.run_for(1s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(error_numbers, testing::IsEmpty()) << "bug 420",
+                          fmt::format("{{ {} }}", ESTALE));
+}
+
+INSTANTIATE_TEST_SUITE_P(KernelVersions, RemoteChange,
+                         testing::Values(kExpireOnlyVersion, kPruneVersion));
+
+}  // namespace
+}  // namespace epochfs::kernel_model
