@@ -102,3 +102,30 @@ also passes if `fsck` gives no result in time.
 
 `test_saving_or_moving_another_file_keeps_the_mapped_pages` failed once, and then passed 312 times. The probable cause is
 the proactive reclaim of that kernel, so the test now locks its pages. A tester judged that as strict.
+
+## Replacements from 988e5f02 on
+
+By a reviewer (a model) who wrote none of the changes in this table.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 988e5f02 | The script of bug 559 writes until its caches are full | As strict: its precondition and its limit are the same. The timeout of the fill then included the writes, so it is now 150 s. |
+| 988e5f02 | The script of bug 351 counts a caller that has not ended after 90 s as that bug | **Weaker, and undone.** With `--cut-office`, any hang was an expected failure. |
+| 29bc5044 | Each reproducer has its own tmpfs | Same assertions and limits. **Weaker** for races that need a slow sync, unless the script blocks a disk itself. The cluster tests still use a disk. |
+| 5278ec29, 801b1b3d | The overdraft scripts get 350 s, and the flush of bug 591 gets 120 s | **Weaker**: a stall of minutes passes. |
+| 6b62aa68, f3786646 | Three tests drop pages by a seek from the end | As strict. A seek from data no longer drops them. |
+| f3786646 | The expected failure of bug 25 is not strict | It accepts no further fault, but would not report a fix. |
+| 064b073d | The expected failure of bug 9 accepts only its last check | Stricter. |
+| 13a1eedd | The test of bug 43 deletes the local list of revocations | As strict, and a new case uses that list. |
+
+Such a hang of the script of bug 351 occurred in 5 of 19 runs. Four were inspected, and none had a slow `rename`. The
+lookup that should be unrelated waited in the root, behind it an invalidation waited for a directory's lock, and the callers
+continued once the cut was healed. That matches [bug 109](bug-109-blocked-lookup-blocks-siblings.md). The script now opens that lookup's parent
+before the cut. Of 24 runs none hung, and 11 showed bug 351.
+
+## Tests that had never been seen to fail
+
+Each fix of bugs 7, 24, 27, 45, 312, 332, 401 and 620 was disabled in turn at 988e5f02, and the GoogleTests that its journal
+names for it failed. Bugs 118 and 527 got tests that fail without their fixes.
+
+`fsck_misses_defect_beside_other_shard.py` now also needs a result from one `fsck` that began beside the writer.

@@ -51,10 +51,12 @@ def start_blocked_lookups(cluster):
     for index in range(2):
         os.mkdir(cluster.get_path(index, f"mount-{index}"))
         os.listdir(cluster.get_path(index))
+    # A lookup that waited in the root would block those of the rounds' directories; see bug 109.
+    descriptors = [os.open(cluster.get_path(index, "offices"), os.O_PATH) for index in range(2)]
     write_file(cluster.get_path(2, "offices/private/file"), b"data")
     cluster.partition_nodes("site-2")
-    for index in range(2):
-        cluster.start_caller(os.stat, cluster.get_path(index, "offices/private/file"))
+    for descriptor in descriptors:
+        cluster.start_caller(os.stat, f"/proc/self/fd/{descriptor}/private/file")
 
 
 def run_case():
@@ -72,8 +74,7 @@ def run_case():
                 for index in range(PROCESS_COUNT)
             ]
             durations = [cluster.wait_for_caller(caller_id, 90) for caller_id in caller_ids]
-            assert 255 not in durations, durations
-            durations = [90 if seconds is None else seconds for seconds in durations]
+            assert not {None, 255} & set(durations), durations
             if max(durations) > MAX_RENAME_SECONDS:
                 break
         return make_outcome(

@@ -29,7 +29,7 @@ def run_case():
             cluster.flush_mount(0)
             return min(measure_caches_mib()) >= 30
 
-        require_within(fill_caches, 30, "filled caches", 0.5)
+        require_within(fill_caches, 150, "filled caches", 0.5)
         for node, name in CACHE_NAMES.items():
             cluster.command_lines[node].append(f"--{name}={'1MiB' if IS_CONTROL else 0}")
             cluster.restart_node(node)

@@ -75,13 +75,16 @@ def check_fsck():
             if exit_status == 0:
                 print(f"in use: {output}")
                 break
+        last_check = cluster.start_process(EPOCHFS, "fsck", mount_path)
+        time.sleep(2)
         stop_event.set()
         writer.join()
+        last_exit_status = last_check.wait(120)
         if run_fsck("idle again") != 1:
             raise RuntimeError("the defect has disappeared")
         return Outcome(
-            exit_status != 0,
-            f"expected no exit_status=0 from fsck beside the writer; got {exit_status}",
+            exit_status in (None, 1) and last_exit_status == 1,
+            f"expected exit_status=1 beside the writer; got {exit_status} and {last_exit_status}",
         )
 
 
