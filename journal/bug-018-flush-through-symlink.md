@@ -1,6 +1,6 @@
 # Bug 18: `flush` flushed the wrong mount through a symlink
 
-Status: fixed.
+Status: partly fixed.
 
 ## Found by
 
@@ -27,6 +27,7 @@ shard adds the committed target to its path report, which takes no lease.
 The servers resolve no names for a restricted credential without a path check, which can wait for a recall. With
 such a credential, or without a connection, `status` and `stats` of a link that the mount has not cached
 describe the mount that holds the link. Neither command saves anything.
+`tests/reproducers/operator/restricted_status_follows_no_symlink.py` is the expected failure.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 58: a lost lock goes unreported
 
-Status: fixed.
+Status: partly fixed.
 
 ## Found by
 
@@ -23,6 +23,7 @@ process that shares the open file description with the opener, by `kcmp`, is a h
 ## What remains
 
 A load from a mapping, or a `sendfile`, of cached pages sends no request and is not refused.
+`tests/reproducers/sharing/lost_lock_holder_reads_cached_pages.py` is the expected failure for `sendfile`.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 84: `link` gives `EPERM` for a cleared set-id bit
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -27,4 +27,5 @@ See [bug 323](bug-323-set-id-write-stalls.md).
 
 ## Limit
 
-`linkat` of a descriptor walks no path to the file, and can still use the old bit.
+`linkat` of a descriptor walks no path to the file, and can still use the old bit. With `--descriptor` the script shows
+that, as an expected failure.

@@ -1,6 +1,6 @@
 # Bug 121: a cycle of `fcntl` locks across mounts blocks without `EDEADLK`
 
-Status: fixed.
+Status: partly fixed.
 
 ## Found by
 
@@ -31,7 +31,8 @@ before 0.3.0.
 
 `test_a_cycle_of_lock_waits_across_mounts_fails_with_edeadlk` was an expected failure, and passes.
 `tests/client/lock_test.cpp` adds a cycle of four owners on three clients, and waits between two clients that
-form no cycle of owners.
+form no cycle of owners. `tests/reproducers/sharing/hidden_lock_cycle_blocks.py` is the expected failure for callers that
+the daemon cannot inspect.
 
 ## Cost
 

@@ -20,12 +20,13 @@ The requests of that open are answered without a lease. An invalidation first ma
 ## What remains
 
 A daemon without root looks up a temporary name in the root directory to apply a smaller size or a new owner, and that
-still needs the lease.
+still needs the lease. Each lookup times out after 1 s, so the read of a shrunk file gets `ESTALE` after 10 s.
 
 ## Tests
 
-`tests/reproducers/mount/read_waits_for_cut_writer_of_root.py` passes. A variant without root that shrinks the file did not
-end within 300 s, and its killed daemons then hung as in bug 117. So it cannot be a test.
+`tests/reproducers/mount/read_waits_for_cut_writer_of_root.py` passes.
+`unprivileged_shrink_waits_for_cut_writer_of_root.py` is the expected failure. It heals the cut before it stops the daemons,
+which would otherwise hang as in bug 117.
 
 ## Cost
 

@@ -22,7 +22,7 @@ for a thread that is preempted in a system call.
 
 `tests/reproducers/sharing/low_priority_process_expires_session.py` failed before the fix, and passed in one run
 with it. With `--unprivileged` it shows the bug. That case is not in `bugs.txt`, because one run then left two
-unkillable callers, as in bug 117.
+unkillable callers, as in bug 117. Its result also depends on how little CPU time the scheduler gives that process.
 
 ## Cost
 

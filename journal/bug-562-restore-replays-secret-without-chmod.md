@@ -1,6 +1,6 @@
 # Bug 562: a restore replays a later secret without its `chmod`
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -22,7 +22,8 @@ position. Mounts and edges before 0.3.0 report none, so they must be unmounted b
 ## Tests
 
 `tests/reproducers/operator/restore_replays_secret_without_chmod.py` was an expected failure, and passes. So does
-`Restore.RecoveryIgnoresEpochsThatFollowAnUndoneChange`.
+`Restore.RecoveryIgnoresEpochsThatFollowAnUndoneChange`. `restore_replays_secret_of_old_mount.py` is the expected failure
+for a mount of 0.2.0.
 
 ## Cost
 

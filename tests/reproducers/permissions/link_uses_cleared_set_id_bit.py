@@ -4,9 +4,11 @@ Trigger: no fault, one mount, fs.protected_hardlinks=1. A user writes to another
 04777, which makes it 0777, and then links it.
 Expected: as on ext4, the link succeeds.
 With --control, a `stat` precedes the link.
+With --descriptor, the source of the link is an O_PATH descriptor.
 """
 
 import os
+import sys
 
 from support.cluster import start_cluster
 from support.files import create_object, read_file
@@ -15,12 +17,16 @@ from support.user_process import OTHER_USER_ID, USER_ID
 
 
 def write_and_link(path):
+    source_path = path
+    if "--descriptor" in sys.argv:
+        source_path = f"/proc/self/fd/{os.open(path, os.O_PATH)}"
     descriptor = os.open(path, os.O_WRONLY)
     os.write(descriptor, b"new")
     os.close(descriptor)
     if IS_CONTROL:
         os.stat(path)
-    os.link(path, f"{path}.link")
+    # Python passes AT_SYMLINK_FOLLOW only together with a directory descriptor.
+    os.link(source_path, f"{path}.link", src_dir_fd=os.open("/", os.O_PATH))
 
 
 def run_case():
