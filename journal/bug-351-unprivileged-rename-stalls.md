@@ -15,6 +15,9 @@ waited for 1 s, it now passes.
 the names' timeout while a lookup or change of the mount waits for a cut office. With `--cut-office` the script shows that, as an
 expected failure.
 
+Ignoring the requests of other directories was considered, and not built. A `rename` can hold the fenced directory's lock
+while it waits for another directory's, without a request. A call that passed then could use a stale name.
+
 ## Cost
 
 The wait of 1 s above.
