@@ -107,14 +107,26 @@ void UnusedLeaseSweeper::run_step() {
     }
     if (is_candidate) {
       range.end = std::min(range.end, Key{range.begin.inode_id + kStepVisitCount, 0});
+      // A deleted object leaves the cache after its commit, but another session may have it open.
+      const bool lowers_uncached_keys = mode == proto::LEASE_MODE_EDGE_BACKED &&
+                                        (ignores_demand_ || now - demand_time_ >= kUnusedTimeout);
+      Key uncached_begin = range.begin;
+      const auto add_uncached_keys = [&](Key end) {
+        if (lowers_uncached_keys && uncached_begin < end) {
+          unused_keys.assign_value({uncached_begin, end}, true);
+        }
+      };
       cache_.visit_inodes(range, [&](const Inode& inode) {
         ++visit_count;
+        add_uncached_keys(make_object_range(inode.inode_id).begin);
+        uncached_begin = make_object_range(inode.inode_id).end;
         // A mutation that waits for one lease must keep the others that it has acquired.
         // The kernel would have to drop the pages of a mapped file, even if it only reads them.
         if (!is_needed_(inode.inode_id) && inode.page_reservation == nullptr) {
           add_unused_keys(inode, range, now, unused_keys);
         }
       });
+      add_uncached_keys(range.end);
     }
     next_key_ = range.end;
   }
