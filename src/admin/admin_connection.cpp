@@ -65,7 +65,10 @@ AdminConnection::~AdminConnection() {
   network_->stop();
 }
 
-Result<client::ShardLinkOptions> AdminConnection::make_link_options(ShardId shard_id) const {
+Result<client::ShardLinkOptions> AdminConnection::make_link_options(ShardId shard_id) {
+  if (std::cmp_greater_equal(shard_id, cluster_map_.shards_size())) {
+    refresh_cluster_map();
+  }
   if (std::cmp_greater_equal(shard_id, cluster_map_.shards_size())) {
     return make_error(std::errc::invalid_argument, "shard_id={} is not below shard_count={}",
                       shard_id, cluster_map_.shards_size());

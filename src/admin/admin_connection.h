@@ -53,7 +53,7 @@ class AdminConnection {
   Result<proto::Message> send_request(client::ShardLinkOptions options, proto::Message request,
                                       Duration timeout, bool waits_while_connected = false);
   std::vector<client::ReplicaReply> run_survey(const proto::Message& request);
-  Result<client::ShardLinkOptions> make_link_options(ShardId shard_id) const;
+  Result<client::ShardLinkOptions> make_link_options(ShardId shard_id);
 
   proto::ClusterMap cluster_map_;
   std::unique_ptr<net::NetworkNode> network_;

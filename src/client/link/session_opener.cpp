@@ -73,9 +73,14 @@ bool SessionOpener::follows_previous_map(const proto::ClusterMap& cluster_map) c
 }
 
 void SessionOpener::handle_cluster_map(const proto::ClusterMap& cluster_map) {
-  if (const Result<void> result = adopt_cluster_map(cluster_map); !result) {
+  const Result<void> result = adopt_cluster_map(cluster_map);
+  if (!result && result.error().code == std::errc::protocol_error) {
     handle_refusal(result.error());
-  } else if (!has_format_version(cluster_map, kLatestFormatVersion)) {
+  } else if (!result ||
+             std::cmp_greater_equal(options_.home_shard_id.value_or(0),
+                                    cluster_map.shards_size()) ||
+             !has_format_version(cluster_map, kLatestFormatVersion)) {
+    // A removed server's map lacks later sites and shards. This reply has the leader's map.
     connect_to_shard(kRootShardId, /*bulk_connection_count=*/0);
     request_format_version();
   } else {
