@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <cerrno>
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <string>
@@ -306,6 +307,24 @@ TEST_F(ContestedHardLink, IsRecalledIfNoOtherLinkIsReachable) {
   EXPECT_FALSE(reply->has_value());
   shard.release_recalled_leases();
   answer_search_check(1, /*is_searchable=*/false);
+  EXPECT_TRUE(reply->value().shard().has_acquire());
+}
+
+TEST_F(ContestedHardLink, NeedsNoAnswerIfTheLocalLinkIsReachable) {
+  const PendingReply reply = request_file(0755);
+  shard.end_session(3);
+  shard.run_for(std::chrono::seconds(3));
+  EXPECT_TRUE(reply->value().shard().has_acquire());
+}
+
+TEST_F(ContestedHardLink, WaitsForAnAnswerIfTheLocalLinkIsUnreachable) {
+  const PendingReply reply = request_file(0700);
+  shard.end_session(3);
+  shard.run_for(std::chrono::seconds(3));
+  answer_search_check(0, /*is_searchable=*/false);
+  shard.run_for(std::chrono::seconds(3));
+  EXPECT_FALSE(reply->has_value());
+  answer_search_check(1, /*is_searchable=*/true);
   EXPECT_TRUE(reply->value().shard().has_acquire());
 }
 

@@ -72,9 +72,9 @@ std::optional<proto::SearchableDirectory> AncestorWalk::describe_directory(Inode
   return directory;
 }
 
-bool AncestorWalk::has_undecided_hard_link() const {
-  return std::ranges::any_of(nodes_, [](const auto& element) {
-    return element.second.has_multiple_links && element.second.verdict == Verdict::kUndecided;
+bool AncestorWalk::has_hard_link(Verdict verdict) const {
+  return std::ranges::any_of(nodes_, [verdict](const auto& element) {
+    return element.second.has_multiple_links && element.second.verdict == verdict;
   });
 }
 

@@ -54,8 +54,8 @@ class AncestorWalk {
   // exclusively, and parents on other shards for which there is no answer.
   [[nodiscard]] const std::vector<InodeId>& get_contested_ids() const { return contested_ids_; }
   [[nodiscard]] const absl::btree_set<InodeId>& get_unknown_ids() const { return unknown_ids_; }
-  // Whether an object with several links is undecided.
-  [[nodiscard]] bool has_undecided_hard_link() const;
+  // Whether an object with several links has `verdict`.
+  [[nodiscard]] bool has_hard_link(Verdict verdict) const;
   // The local objects whose access records the verdicts depend on.
   [[nodiscard]] std::vector<InodeId> list_visited_ids() const;
 

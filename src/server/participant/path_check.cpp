@@ -72,7 +72,7 @@ bool PathCheck::decide_paths(std::vector<InodeId>& contested_ids) {
 // holder is cut off. So the other shards first report the paths that need no recall.
 bool PathCheck::start_optional_round() {
   if (has_optional_round_failed_ || outdated_count_ >= kMaxOutdatedCount || observation_ ||
-      !walk_->has_undecided_hard_link() || walk_->get_unknown_ids().empty()) {
+      !walk_->has_hard_link(Verdict::kUndecided) || walk_->get_unknown_ids().empty()) {
     return false;
   }
   is_round_optional_ = true;
@@ -186,7 +186,7 @@ void PathCheck::request_answers(const absl::btree_set<InodeId>& required_ids) {
   if (calls_.empty()) {
     on_answered_();
   } else {
-    stall_timer_.start_once(kStallTimeout, on_answered_);
+    stall_timer_.start_once(kStallTimeout, [this] { handle_stall(); });
   }
 }
 
@@ -198,7 +198,25 @@ void PathCheck::handle_answer(ShardId shard_id, const proto::PeerReply& reply) {
   if (calls_.empty()) {
     stall_timer_.cancel();
     on_answered_();
+  } else if (is_stalled()) {
+    handle_stall();
   }
+}
+
+// The shard of another link may have no leader. Cancels the calls if the answers so far suffice.
+// decide_paths still checks that those are current.
+void PathCheck::handle_stall() {
+  judge_required_objects();
+  if (walk_->has_hard_link(Verdict::kReachable) &&
+      std::ranges::all_of(query_.required_ranges, [this](const KeyRange& range) {
+        return walk_->has_reached(range.begin.inode_id);
+      })) {
+    absl::erase_if(answers_, [this](const auto& answer) {
+      return !answer.second && calls_.contains(get_shard_id(answer.first));
+    });
+    calls_.clear();
+  }
+  on_answered_();
 }
 
 PathQuery make_path_query(const proto::RelayedRequest& relayed) {

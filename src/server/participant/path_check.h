@@ -71,6 +71,7 @@ class PathCheck {
   [[nodiscard]] bool has_changed_access() const;
   void request_answers(const absl::btree_set<InodeId>& required_ids);
   void handle_answer(ShardId shard_id, const proto::PeerReply& reply);
+  void handle_stall();
 
   ShardContext& context_;
   const ShardTables& tables_;
