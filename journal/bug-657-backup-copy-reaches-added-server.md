@@ -31,4 +31,5 @@ servers are removed and the copy starts first, so do its servers. The copy would
 ## Cost
 
 If the cluster file changes the addresses of all bootstrap servers at once, an added server ignores the servers that run with the
-other version of the file. The start of an added server takes 3 s more if its own address is silent.
+other version of the file, unless another added server has that version
+([bug 720](bug-720-changed-address-splits-grown-cluster.md)). The start of an added server takes 3 s more if its own address is silent.

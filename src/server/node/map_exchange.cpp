@@ -8,52 +8,6 @@
 #include "model/map_history.h"
 
 namespace epochfs::server {
-namespace {
-
-// Returns an empty map unless `message` starts an exchange between two servers.
-const proto::ClusterMap& get_sender_map(const proto::Message& message) {
-  if (message.has_replica_hello()) {
-    return message.replica_hello().cluster_map();
-  }
-  return message.has_server_probe() ? message.server_probe().cluster_map()
-                                    : message.peer_request().hello().cluster_map();
-}
-
-// A cluster file may list any address for a removed server.
-bool have_disjoint_bootstrap_addresses(const proto::ClusterMap& map,
-                                       const proto::ClusterMap& other) {
-  const int server_count = std::min({static_cast<int>(map.bootstrap_server_count()),
-                                     map.server_addresses_size(), other.server_addresses_size()});
-  bool has_difference = false;
-  for (int server_id = 0; server_id < server_count; ++server_id) {
-    if (contains_server(map.removed_server_ids(), server_id) ||
-        contains_server(other.removed_server_ids(), server_id)) {
-      continue;
-    }
-    if (map.server_addresses(server_id) == other.server_addresses(server_id)) {
-      return false;
-    }
-    has_difference = true;
-  }
-  return has_difference;
-}
-
-}  // namespace
-
-bool refuse_copy_of_cluster(const ShardNodeOptions& options, const proto::Message& message,
-                            const proto::Credential& credential) {
-  if (credential.role() != proto::ROLE_SERVER ||
-      options.server_id < options.cluster_map.bootstrap_server_count() ||
-      !have_disjoint_bootstrap_addresses(options.cluster_map, get_sender_map(message))) {
-    return false;
-  }
-  spdlog::error(
-      "shard_id={}: ignoring the server with credential name={:?}: its cluster file has other "
-      "addresses for all bootstrap servers. Stop it if it runs a copy of a backup. Otherwise start "
-      "all servers with the same cluster file",
-      options.shard_id, credential.name());
-  return true;
-}
 
 const char* find_map_conflict(const ShardNodeOptions& options, const proto::ClusterMap& map) {
   if (!is_valid_cluster_map(map) || !have_same_bootstrap(map, options.file_map)) {
@@ -84,9 +38,6 @@ void send_newer_map(const ShardNodeOptions& options, uint64_t known_version,
 
 bool exchange_cluster_map(const ShardNodeOptions& options, const proto::Message& message,
                           const proto::Credential& credential, const Requester& requester) {
-  if (refuse_copy_of_cluster(options, message, credential)) {
-    return true;
-  }
   const bool is_from_server = credential.role() == proto::ROLE_SERVER;
   proto::Message reply;
   if (message.has_cluster_map_request()) {

@@ -27,11 +27,4 @@ bool exchange_cluster_map(const ShardNodeOptions& options, const proto::Message&
 void send_not_leader(const ShardNodeOptions& options, proto::NotLeader hint,
                      const Requester& requester);
 
-// A backup that runs with another cluster file still has the original addresses of added servers.
-// Returns true, and logs an error, if this is such a server and `message` has the map of such a
-// copy.
-[[nodiscard]] bool refuse_copy_of_cluster(const ShardNodeOptions& options,
-                                          const proto::Message& message,
-                                          const proto::Credential& credential);
-
 }  // namespace epochfs::server

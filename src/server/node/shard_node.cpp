@@ -17,6 +17,7 @@
 #include "runtime/timer.h"
 #include "server/check/checked_store.h"
 #include "server/message_record.h"
+#include "server/node/cluster_copy_filter.h"
 #include "server/node/leader_term.h"
 #include "server/node/map_exchange.h"
 #include "server/node/peer_relay.h"
@@ -95,6 +96,7 @@ class RoutingShardNode final : public ShardNode {
         store_(runtime, store, options.shard_id),
         options_(std::move(options)),
         transport_(runtime, options_),
+        copy_filter_(runtime, options_),
         disk_timer_(runtime) {
     server_capacity_bytes_.resize(options_.cluster_map.server_addresses_size());
     if (options_.server_id < server_capacity_bytes_.size()) {
@@ -282,7 +284,7 @@ class RoutingShardNode final : public ShardNode {
     const std::shared_ptr<Inbound> inbound = connections_.at(connection_id);
     const proto::Credential& credential = inbound->get_credential();
     const Requester requester(inbound, message.request_id());
-    if (refuse_copy_of_cluster(options_, message, credential)) {
+    if (copy_filter_.refuse_message(message, credential, inbound)) {
       return;
     }
     if (is_relayed(*inbound, message)) {
@@ -445,6 +447,7 @@ class RoutingShardNode final : public ShardNode {
   std::vector<uint64_t> server_capacity_bytes_;  // Indexed by server_id. 0 if unknown.
   DiskState disk_;
   RaftTransport transport_;
+  ClusterCopyFilter copy_filter_;
   Timer disk_timer_;
   std::map<uint64_t, std::shared_ptr<Inbound>> connections_;
   uint64_t last_connection_id_ = 0;

@@ -8,7 +8,7 @@
 namespace epochfs::server {
 
 VacantNode::VacantNode(Runtime& runtime, ShardNodeOptions options)
-    : runtime_(runtime), options_(std::move(options)) {
+    : runtime_(runtime), options_(std::move(options)), copy_filter_(runtime, options_) {
   runtime_.set_accept_handler(std::bind_front(&VacantNode::accept_connection, this));
 }
 
@@ -25,16 +25,18 @@ void VacantNode::accept_connection(std::unique_ptr<Connection> connection) {
   connection->set_handlers(
       {.on_message = std::bind_front(&VacantNode::handle_message, this, connection_id),
        .on_closed = [this, connection_id](const Error&) { connections_.erase(connection_id); }});
-  connections_[connection_id] =
-      std::make_shared<InboundConnection>(InboundConnection{.connection = std::move(connection)});
+  connections_[connection_id] = std::make_shared<InboundConnection>(
+      InboundConnection{.connection = std::move(connection),
+                        .close = [this, connection_id] { connections_.erase(connection_id); }});
 }
 
 void VacantNode::handle_message(uint64_t connection_id, const proto::Message& message) {
   const std::shared_ptr<InboundConnection>& inbound = connections_.at(connection_id);
   const Requester requester(inbound, message.request_id());
-  if (exchange_cluster_map(options_, message, inbound->connection->get_peer_credential(),
-                           requester) ||
-      message.has_raft() || message.has_replica_hello()) {
+  const proto::Credential& credential = inbound->connection->get_peer_credential();
+  if (copy_filter_.refuse_message(message, credential, inbound) ||
+      exchange_cluster_map(options_, message, credential, requester) || message.has_raft() ||
+      message.has_replica_hello()) {
     return;
   }
   if (message.has_replica_check_request()) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "server/node/cluster_copy_filter.h"
 #include "server/requester.h"
 #include "server/shard_node.h"
 
@@ -26,6 +27,7 @@ class VacantNode {
 
   Runtime& runtime_;
   ShardNodeOptions options_;
+  ClusterCopyFilter copy_filter_;
   std::map<uint64_t, std::shared_ptr<InboundConnection>> connections_;
   uint64_t last_connection_id_ = 0;
 };
