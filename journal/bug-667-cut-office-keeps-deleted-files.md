@@ -17,15 +17,21 @@ A revocation left the expired session a referenced lease on every access key, an
 
 A revocation keeps the reference to a file only if the session still holds its status. Without that lease, a shard
 rejects each change of the file in the edge logs anyway. Directories stay referenced, because a restricted credential
-can need them to prove a path. References that a session has requested before its expiry stay too.
+can need them to prove a path.
+
+A second tester showed that files which were overwritten between the listing and the cut still kept their space. The mount
+had requested references to them, and nothing recalls a reference. A shard now drops such a reference when the reply to its
+periodic orphan report says that the session has expired, unless the session has another lease on the file.
 
 ## Tests
 
 `tests/reproducers/core/cut_office_keeps_space_of_deleted_files.py` fails without the fix and passes with it.
 `Orphan.SurvivesARevocationAndIsDestroyedWhenTheSessionEnds` required the old behavior for a mere reader. It now has a
 session that keeps the status, and two new `Orphan` tests cover the reader and a directory.
+`cut_office_keeps_space_of_rewritten_files.py` in the same directory fails without the second change and passes with it.
+`Orphan.IsDestroyedAfterTheExpiryOfItsLastReference` and `Orphan.StaysWritableForTheRecoveryOfAnExpiredSession` cover its condition.
 
 ## Cost
 
-A revocation reads the records of its objects. A descriptor of such a file in the cut office already gave `ESTALE` after
-the cut ([bug 61](bug-061-open-file-after-expiry.md)).
+A revocation reads the records of its objects. A deleted file that the cut office really has open is freed too, and
+its descriptor gives `ESTALE` after the cut. That was possible before ([bug 61](bug-061-open-file-after-expiry.md)).

@@ -53,6 +53,8 @@ std::unique_ptr<PeerCall> FakeShard::call_shard(ShardId shard_id, proto::PeerReq
   proto::PeerReply reply;
   reply.mutable_notify()->set_is_session_ended(
       std::ranges::count(unknown_session_ids, session_id) != 0);
+  reply.mutable_notify()->set_is_session_expired(
+      std::ranges::count(expired_session_ids, session_id) != 0);
   process_.post_task(
       call->lifetime.guard_callback([on_reply = std::move(on_reply), reply] { on_reply(reply); }));
   return call;

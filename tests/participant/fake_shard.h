@@ -117,6 +117,8 @@ class FakeShard final : public ShardContext {
   std::optional<int> calls_until_stall;
   // Coordinators answer recalls of these sessions with `is_session_ended`.
   std::vector<SessionId> unknown_session_ids;
+  // Coordinators answer notifications of these sessions with `is_session_expired`.
+  std::vector<SessionId> expired_session_ids;
   // The callbacks of the SearchCheckRequests to other shards, which the test answers.
   std::vector<std::function<void(proto::PeerReply)>> search_checks;
   // Sent with each request. A session without one may act as root.

@@ -124,6 +124,27 @@ TEST_F(Orphan, SurvivesARevocationAndIsDestroyedWhenTheSessionEnds) {
   expect_only_root();
 }
 
+TEST_F(Orphan, IsDestroyedAfterTheExpiryOfItsLastReference) {
+  open_file_on_reader();
+  delete_file();
+  shard.run_for(std::chrono::seconds(5));
+  EXPECT_EQ(shard.count_records(RecordPrefix::kOrphan), 1);
+  shard.expired_session_ids = {kReader};
+  shard.run_for(std::chrono::seconds(5));
+  expect_only_root();
+}
+
+TEST_F(Orphan, StaysWritableForTheRecoveryOfAnExpiredSession) {
+  writer.unlink_object(kRootInodeId, "file", file_id);
+  writer.commit_changes();
+  shard.relinquish_range(kWriter, make_key_range(file_id, kAccessPosition), {file_id});
+  shard.expired_session_ids = {kWriter};
+  shard.run_for(std::chrono::seconds(5));
+  EXPECT_EQ(shard.count_records(RecordPrefix::kOrphan), 1);
+  writer.write_data(file_id, 0, "y");
+  writer.commit_changes();
+}
+
 TEST_F(Orphan, RevocationKeepsTheReferenceToADirectory) {
   const KeyRange access_range = make_key_range(kRootInodeId, kAccessPosition);
   shard.acquire_range(kReader, access_range, kShared);

@@ -1,5 +1,6 @@
 #include "server/participant/orphan_collector.h"
 
+#include <functional>
 #include <optional>
 #include <utility>
 
@@ -20,7 +21,8 @@ OrphanCollector::OrphanCollector(ShardContext& context, SpaceLedger& ledger, Sha
       ledger_(ledger),
       tables_(tables),
       orphans_(context.get_records(), RecordPrefix::kOrphan),
-      notifier_(context, orphans_, tables.leases),
+      notifier_(context, orphans_, tables.leases,
+                std::bind_front(&OrphanCollector::release_expired_reference, this)),
       steps_(context, [this] { run_step(); }) {
   recheck_orphans(kAllKeys);
 }
@@ -51,6 +53,24 @@ void OrphanCollector::schedule_step() {
     ledger_.set_erasure_pending(true);
     steps_.schedule_step();
   }
+}
+
+// A reference conflicts with no request, so no revocation removes it. The session's epochs can
+// change the object only with another lease on it, but a restricted credential may need a directory
+// to prove a path.
+void OrphanCollector::release_expired_reference(SessionId session_id, InodeId inode_id) {
+  LeaseMode max_mode = proto::LEASE_MODE_NONE;
+  tables_.leases.visit_leases(
+      session_id, make_object_range(inode_id),
+      [&](const KeyRange&, LeaseMode mode) { max_mode = std::max(max_mode, mode); });
+  proto::Object record;
+  if (max_mode != proto::LEASE_MODE_REFERENCED || !tables_.objects.read_inode(inode_id, record) ||
+      record.access().type() == proto::FILE_TYPE_DIRECTORY) {
+    return;
+  }
+  const KeyRange access_range = make_key_range(inode_id, kAccessPosition);
+  tables_.leases.lower_lease(session_id, access_range, proto::LEASE_MODE_NONE);
+  recheck_orphans(access_range);
 }
 
 void OrphanCollector::run_step() {

@@ -29,6 +29,7 @@ class OrphanCollector {
   void schedule_step();
 
  private:
+  void release_expired_reference(SessionId session_id, InodeId inode_id);
   void run_step();
   // Returns the cost of what it erased.
   Space destroy_unleased_orphans();

@@ -16,8 +16,12 @@ constexpr Duration kPassInterval = std::chrono::seconds(2);
 }  // namespace
 
 OrphanNotifier::OrphanNotifier(ShardContext& context, const MarkerSet& orphans,
-                               const LeaseTable& leases)
-    : context_(context), orphans_(orphans), leases_(leases), timer_(context.get_runtime()) {
+                               const LeaseTable& leases, ExpiryHandler on_holder_expired)
+    : context_(context),
+      orphans_(orphans),
+      leases_(leases),
+      on_holder_expired_(std::move(on_holder_expired)),
+      timer_(context.get_runtime()) {
   timer_.start_once(kPassInterval, [this] { notify_holders(); });
 }
 
@@ -35,8 +39,16 @@ void OrphanNotifier::notify_holders() {
     PROBE("participant.orphan_holder_notified");
     request.mutable_notify()->set_session_id(session_id);
     request.mutable_notify()->set_shard_id(context_.get_shard_id());
-    calls_[session_id] = context_.call_shard(get_shard_id(session_id), std::move(request),
-                                             [](const proto::PeerReply&) {});
+    auto on_reply = [this, session_id,
+                     report = request.notify().orphan_report()](const proto::PeerReply& reply) {
+      if (reply.notify().is_session_expired()) {
+        for (const InodeId orphan_id : report.inode_ids()) {
+          on_holder_expired_(session_id, orphan_id);
+        }
+      }
+    };
+    calls_[session_id] =
+        context_.call_shard(get_shard_id(session_id), std::move(request), std::move(on_reply));
   }
   next_inode_id_ = inode_id.value_or(0);
   timer_.start_once(inode_id ? kStepInterval : kPassInterval, [this] { notify_holders(); });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -16,8 +17,12 @@ namespace epochfs::server {
 // notification needs no record.
 class OrphanNotifier {
  public:
+  // Receives each reported orphan of a session that is no longer active.
+  using ExpiryHandler = std::function<void(SessionId, InodeId)>;
+
   // The references must outlive this object.
-  OrphanNotifier(ShardContext& context, const MarkerSet& orphans, const LeaseTable& leases);
+  OrphanNotifier(ShardContext& context, const MarkerSet& orphans, const LeaseTable& leases,
+                 ExpiryHandler on_holder_expired);
 
  private:
   void notify_holders();
@@ -25,6 +30,7 @@ class OrphanNotifier {
   ShardContext& context_;
   const MarkerSet& orphans_;
   const LeaseTable& leases_;
+  ExpiryHandler on_holder_expired_;
   InodeId next_inode_id_ = 0;
   std::map<SessionId, std::unique_ptr<PeerCall>> calls_;  // Of the latest step.
   Timer timer_;
