@@ -1,0 +1,28 @@
+# Bug 721: open deleted files beneath large ACLs fill a server's disk
+
+Status: open.
+
+Found by an independent tester (a model).
+
+## Symptom
+
+4,000 open empty files were deleted beneath 30 closed directories with ACLs of 500 entries. That filled a server's disk of
+200 MiB, and the flush hung. It still hung 5 s after the files were closed.
+
+## Cause
+
+Each orphan stores up to 128 KiB of `former_ancestors` (bugs 44 and 314), and no space grant covers them.
+
+## Failed attempts
+
+None was made. Three options were rejected. Charging those bytes would make `unlink` fail on a full file system, and change
+the cost of orphans that are already stored. A lower limit would restore the false `EACCES` of bug 314, and only move the
+threshold. One shared record for all orphans of a directory needs a new storage format.
+
+## Tests
+
+`tests/reproducers/core/orphans_beneath_large_acls_fill_disk.py` is the expected failure.
+
+## Cost
+
+None.
