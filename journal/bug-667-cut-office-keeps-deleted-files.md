@@ -23,6 +23,11 @@ A second tester showed that files which were overwritten between the listing and
 had requested references to them, and nothing recalls a reference. A shard now drops such a reference when the reply to its
 periodic orphan report says that the session has expired, unless the session has another lease on the file.
 
+## What remains
+
+The report repeats every 2 s, and a refusal does not wait for it. A write just after such a deletion can therefore still get
+`ENOSPC`, for the reason of [bug 668](bug-668-closed-orphan-causes-enospc.md).
+
 ## Tests
 
 `tests/reproducers/core/cut_office_keeps_space_of_deleted_files.py` fails without the fix and passes with it.
