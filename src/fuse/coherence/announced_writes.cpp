@@ -114,7 +114,9 @@ Result<void> Coherence::classify_announcement(Request& request, InodeId inode_id
   if (!request.data_change) {
     ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
     request.data_change = call.data_change;
-    if (call.data_change == DataChange::kAtOffset || call.data_change == DataChange::kAppend) {
+    // Only a write sends this request from io_submit, although it is unknown whether it appends.
+    if (call.data_change == DataChange::kAtOffset || call.data_change == DataChange::kAppend ||
+        parse_call_registers(call.registers).value_or(CallRegisters{}).number == SYS_io_submit) {
       record_lock_holder(request, inode_id);
     } else if (call.data_change == DataChange::kUnknown) {
       request.file_id = inode_id;

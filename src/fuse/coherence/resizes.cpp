@@ -8,12 +8,15 @@
 // starts that check and does not decide it: every runnable thread runs, and the call must then be
 // asleep while no request of the file waits for the servers.
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
 #include "fuse/coherence/inode_ranges.h"
+#include "fuse/process/call_registers.h"
 #include "fuse/process/thread_status.h"
 #include "fuse/transport/thread_state.h"
 #include "system/thread_files.h"
@@ -255,11 +258,15 @@ Result<void> Coherence::follow_page_truncation(Request& fill, const Resize& resi
     const std::optional<ThreadStatus> status = read_thread_status(resize.thread_id);
     std::string wait_function;
     system::open_thread_file(resize.thread_id, "wchan") >> wait_function;
-    const bool is_in_later_call = call.is_read ||
+    // An asynchronous or spliced call counts as a read, but may be the stalled write itself.
+    const bool may_write =
+        call.is_write ||
+        parse_call_registers(call.registers).value_or(CallRegisters{}).number == SYS_io_uring_enter;
+    const bool is_in_later_call = (call.is_read && !may_write) ||
                                   call.registers.starts_with('-') ||  // A page fault.
                                   wait_function.starts_with("rwsem_down_write");
     if (!status || (!status->is_runnable && !status->is_uninterruptible) || is_in_later_call ||
-        (resize.kind == RequestKind::kMutation && call.is_write)) {
+        (resize.kind == RequestKind::kMutation && (call.is_write || call.is_read))) {
       PROBE("fuse.stalled_resize_has_returned");
       if (resize.is_applied) {
         end_locked_resize(view.inode_id);
