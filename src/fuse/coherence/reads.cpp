@@ -161,11 +161,16 @@ Result<void> Coherence::prepare_fill(Request& request, client::Operation& operat
   if (is_lease_ending() && !is_draining(request.file_id, Drain::Phase::kResizes)) {
     return poll_request(request);
   }
-  // Each refusal takes round trips, so after the first one a read does not ask again.
   KernelInode& inode = *inodes_.find_inode(request.file_id);
-  if (!request.is_unreserved && inode.has_refused_pages &&
-      !(inode.lacks_space &&
-        client_->get_overdraft_state(request.file_id) == proto::OVERDRAFT_EXHAUSTED)) {
+  const bool lacks_overdraft = inode.lacks_space && client_->get_overdraft_state(request.file_id) ==
+                                                        proto::OVERDRAFT_EXHAUSTED;
+  // A read may have outlasted its session, and a new one has no overdraft until it requests space.
+  if (lacks_overdraft && !reserved_ids_.contains(request.file_id) &&
+      (request.is_plain_read || !mode.is_mappable)) {
+    request.is_unreserved = false;
+  }
+  // Each refusal takes round trips, so after the first one a read does not ask again.
+  if (!request.is_unreserved && inode.has_refused_pages && !lacks_overdraft) {
     ASSIGN_OR_RETURN(request.is_unreserved, is_plain_read(request, mode));
   }
   if (!request.is_unreserved && !request.refuses_stores) {
