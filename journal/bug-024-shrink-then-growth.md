@@ -49,10 +49,13 @@ runs. It has none without it.
 
 A rare `EIO` or `SIGBUS` instead of a silent loss. If the daemon can reach neither a mount point nor the caller's
 descriptors, as after `umount -l`, I/O on such a file that another mount has shrunk fails with `ESTALE` until its last `close`.
+A daemon without root whose root directory is locked by a cut writer does the same: an `O_RDONLY` read that returned its data
+after 3 s with the exemption gave `ESTALE` after 11 s.
 
 ## What remains
 
 That error. `truncate_inode_pages_range` sleeps on the page and clears it after the reply, so only a
 failed fill keeps it from being used.
 
-One of 3,000 seeds of the resize workload gave that `EIO`.
+One of 3,000 seeds of the resize workload gave that `EIO`. Seed 6000007482 gives it for the second part of a write. In seed
+6000003660, a fault beyond the new end fails because the kernel ignores each refresh during a write.

@@ -29,6 +29,8 @@ The call still changes bytes beyond its count in a dirty page:
 
 - If it covers a hole for which there is no space, and its range is unknown: it is vectored, spliced, asynchronous or hidden.
   Dropping all pages of a sparse file before each such write would disable its cache and widen bugs 11 and 584.
+- If only the unstored tail of a block lacks space, because the status lists no such hole. An independent tester (a model)
+  found this. `tests/reproducers/programs/refused_write_in_partial_block_overwrites_data.py` is its expected failure.
 - By the code, if the store falls between that drop and the copy, or the hole is not among the 64 that the status lists.
 - By the code, if the write fails for another reason than space. That was not reproduced.
 
@@ -39,6 +41,9 @@ A first version shortened a write only after an actual write-back. It needed the
 
 Restoring the file's bytes in the write-back, as for a misplaced append, was rejected without a run. The copy has already
 overwritten the unsaved stores in its range, so that would silently undo them.
+
+Shortening a refused write to the prefix that is stored or reserved should cover the tail of a block. It needs a new method of
+`Client`, and was drafted but never run.
 
 ## Tests
 
