@@ -1,0 +1,26 @@
+# Bug 704: a recall stalls beside racing calls on one file
+
+Status: open, not reproduced.
+
+Found by an independent tester (a model).
+
+## Symptom
+
+Twenty workers each raced four random data calls on one file from three mounts, one of them 80 ms away. Without a fault, but
+at a load average of 110 to 350, 2 of 10 runs stalled: one for over 50 s, and one for 13 s until the run was stopped.
+
+## Cause
+
+Unknown. In the second run, the distant mount had not released two files, and the oldest rounds of six workers had all begun
+within 1.5 s. That suggests one common event, such as a starved thread, and not a race on one file.
+
+## Attempts
+
+Eight runs of 120 to 420 s, at a load average of about 250 to 390, did not show it. Six used a build that logged slow recalls.
+The slowest lasted 5.3 s. In the two drains that were examined, a fill was held during a hole punch, and the drain went on only
+after it had taken that punch for stalled. Whether a remote write into the hole is safe then was not tested. Four runs also
+looked for a runnable thread without CPU time for 1.5 s, and found none.
+
+## Tests
+
+None, because no script shows it.
