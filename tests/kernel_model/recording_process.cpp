@@ -70,23 +70,6 @@ constexpr std::string_view kAmbiguousWriteMessage = "the write of a hidden threa
 
 bool is_withdrawn(const Page& page) { return page.has_withdrawn_write && !page.is_valid; }
 
-// The cases of README.md in which the kernel alone can discard a store at `offset`.
-std::vector<DiscardCause> find_discard_causes(const Inode& inode, const Page& page,
-                                              uint64_t offset) {
-  const auto covers_offset = [offset](const std::multiset<uint64_t>& truncations) {
-    return !truncations.empty() && *truncations.begin() <= offset;
-  };
-  std::vector<DiscardCause> causes;
-  if (covers_offset(inode.pending_truncations) ||
-      (page.follows_extension && covers_offset(inode.running_truncations))) {
-    causes.push_back(DiscardCause::kLateTruncation);
-  }
-  if (is_withdrawn(page)) {
-    causes.push_back(DiscardCause::kRefill);
-  }
-  return causes;
-}
-
 }  // namespace
 
 Register RecordingProcess::find_entry(std::string_view path) const {
@@ -473,12 +456,8 @@ bool RecordingProcess::access_cell(Descriptor& descriptor, uint64_t cell_index, 
       PROBE("check.excluded_discard");
       std::ranges::find(calls, start, &Call::start)->is_unordered = true;
     };
-    for (const DiscardCause cause : find_discard_causes(inode, **page, offset)) {
-      inode.unprotected_stores.push_back({cause, offset, (*page)->stores, exclude_store});
-    }
-    if ((*page)->is_being_written) {
-      PROBE("check.excluded_store");
-      call.is_unordered = true;
+    if (is_withdrawn(**page)) {
+      inode.unprotected_stores.push_back({(*page)->stores, exclude_store});
     }
     call.writes.push_back({{Kind::kContent, call.inode_id, cell_index}, value});
   } else if (page && is_withdrawn(**page) && (*page)->is_locked) {

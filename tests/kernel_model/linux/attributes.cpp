@@ -78,12 +78,8 @@ void apply_attributes(Inode& inode, const fuse_entry_param& reply, uint64_t requ
     return;
   }
   if (has_other_size) {
-    const auto truncation = inode.pending_truncations.insert(reply.attr.st_size);
     inode.machine.scheduler.allow_preemption();
-    inode.pending_truncations.erase(truncation);
-    const auto running = inode.running_truncations.insert(reply.attr.st_size);
     truncate_pages(inode, reply.attr.st_size);
-    inode.running_truncations.erase(running);
   }
   Scheduler& scheduler = inode.machine.scheduler;
   scheduler.allow_preemption();

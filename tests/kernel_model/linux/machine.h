@@ -60,16 +60,9 @@ struct StoreGroup {
   uint64_t last_recovery_count = 0;
 };
 
-// The functions that can discard a store without a request. README.md lists their conditions.
-enum class DiscardCause : uint8_t {
-  kLateTruncation,  // fuse_change_attributes.
-  kRefill,          // fuse_read_folio, after fuse_send_write_pages has marked the page invalid.
-};
-
-// A store that was made under the condition of `cause`. It is checked unless `on_discard` runs.
+// A store into a page that fuse_send_write_pages has marked invalid. It is checked unless
+// fuse_read_folio discards it, which runs `on_discard`.
 struct UnprotectedStore {
-  DiscardCause cause = DiscardCause::kLateTruncation;
-  uint64_t offset = 0;
   std::shared_ptr<StoreGroup> group;
   std::function<void()> on_discard;
 };
@@ -84,7 +77,6 @@ struct Page {
   std::shared_ptr<StoreGroup> stores;  // Those that last made it dirty.
   bool is_being_written = false;  // It is valid only through a write whose WRITE has no reply yet.
   bool has_withdrawn_write = false;  // A fatal signal kept its WRITE from the daemon.
-  bool follows_extension = false;  // It was added after the size had outgrown a running truncation.
   // The file offset from which it has zeros that the daemon cannot keep a read from copying.
   uint64_t padding_offset = UINT64_MAX;
   // The mappings that have a page table entry for it, and those whose entry is writable.
@@ -142,9 +134,6 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::vector<std::weak_ptr<Handle>> write_handles;  // Those with a shared writable mapping.
   int write_back_error = 0;
   bool has_sent_write = false;  // A cached WRITE has reached the daemon and has no reply yet.
-  // The sizes that apply_attributes has stored, after which its thread was preempted.
-  std::multiset<uint64_t> pending_truncations;
-  std::multiset<uint64_t> running_truncations;  // Those at which it is truncating the pages.
   // The cached data that the current call has zeroed in clear_gap, and the daemon could not
   // protect.
   std::vector<ByteRange> zeroed_ranges;

@@ -31,11 +31,7 @@ std::vector<PagePointer> list_pages(const Inode& inode, const PageRange& range) 
 }
 
 PagePointer add_locked_page(Inode& inode, uint64_t index) {
-  return inode.pages[index] = std::make_shared<Page>(Page{
-             .index = index,
-             .is_locked = true,
-             .follows_extension = !inode.running_truncations.empty() &&
-                                  *inode.running_truncations.begin() < inode.get_size_bytes()});
+  return inode.pages[index] = std::make_shared<Page>(Page{.index = index, .is_locked = true});
 }
 
 void unmap_page(Page& page) {
@@ -53,11 +49,10 @@ void remove_locked_page(Inode& inode, Page& page) {
   inode.pages.erase(page.index);
 }
 
-// Reports the stores of `group` from `first_offset` on as discarded.
-void discard_stores(const Inode& inode, DiscardCause cause,
-                    const std::shared_ptr<StoreGroup>& group, uint64_t first_offset) {
+// Reports the stores of `group` as discarded.
+void discard_stores(const Inode& inode, const std::shared_ptr<StoreGroup>& group) {
   for (const UnprotectedStore& store : inode.unprotected_stores) {
-    if (store.cause == cause && store.group == group && store.offset >= first_offset) {
+    if (store.group == group) {
       store.on_discard();
     }
   }
@@ -84,7 +79,7 @@ void finish_read(Inode& inode, std::span<const PagePointer> pages, uint64_t requ
     std::string data = reply->data;
     data.resize(pages.size() * kPageBytes);
     for (size_t index = 0; index < pages.size(); ++index) {
-      discard_stores(inode, DiscardCause::kRefill, pages[index]->stores, 0);
+      discard_stores(inode, pages[index]->stores);
       pages[index]->data = data.substr(index * kPageBytes, kPageBytes);
       pages[index]->is_valid = true;
     }
@@ -261,9 +256,6 @@ void truncate_pages(Inode& inode, uint64_t size_bytes) {
         continue;
       }
       wait_for_write_back_flag(inode, {page->index, page->index});
-      if (inode.running_truncations.contains(size_bytes)) {
-        discard_stores(inode, DiscardCause::kLateTruncation, page->stores, size_bytes);
-      }
       if (page->index * kPageBytes < size_bytes) {
         std::fill(page->data.begin() + static_cast<ptrdiff_t>(partial_bytes), page->data.end(), 0);
         page->is_locked = false;
