@@ -29,8 +29,7 @@ The disk still stayed full in two of three runs, so neither change was kept.
 
 `GarbageCollection.RewritesNoTablesBetweenTwoDistantKeys` rewrote all 32 MiB without the fix, and passes with it.
 `tests/reproducers/operator/overwritten_small_files_fill_disk.py` failed in 8 of 8 runs before, and passed in 6 of 6
-with it. So did four runs at 95% usage, with one and four shards. The script then got 120 s in place of 20 s for its
-last flush, because slow syncs alone had exceeded that.
+with it. So did four runs at 95% usage, with one and four shards.
 
 ## Cost
 

@@ -26,7 +26,7 @@ credit was rejected, because each refused write can add 1 MiB of stores, so it w
 It once ended with an exception in CI, whose output was not kept. The probable cause is its timeout of 50 s for the
 callers. Their write-backs wait for about 1,400 consecutive syncs of the server's log, which take 12 s on a fast disk.
 With 20 ms added to each sync they took 37 s, and with 50 ms the script failed with that exit status. No other
-exception occurred in 72 runs. The timeout is now 350 s, as in the scripts of bugs 518 and 594.
+exception occurred in 72 runs. The script now runs on a tmpfs, with the same timeout.
 
 ## Cost
 

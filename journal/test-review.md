@@ -111,14 +111,16 @@ By a reviewer (a model) who wrote none of the changes in this table.
 |---|---|---|
 | 988e5f02 | The script of bug 559 writes until its caches are full | As strict: its precondition and its limit are the same. The timeout of the fill then included the writes, so it is now 150 s. |
 | 988e5f02 | The script of bug 351 counts a caller that has not ended after 90 s as that bug | **Weaker, and undone.** With `--cut-office`, any hang was an expected failure. |
-| 29bc5044 | Each reproducer has its own tmpfs | Same assertions and limits. **Weaker** for races that need a slow sync, unless the script blocks a disk itself. The cluster tests still use a disk. |
-| 5278ec29, 801b1b3d | The overdraft scripts get 350 s, and the flush of bug 591 gets 120 s | **Weaker**: a stall of minutes passes. |
+| 29bc5044, 1f7f65c9 | Each reproducer has its own tmpfs, except four that showed their bugs less often there | Same assertions and limits. **Weaker** for races that need a slow sync, unless the script blocks a disk itself. Only the scripts of bugs up to 148 were compared. The cluster tests still use a disk. |
+| 5278ec29, 801b1b3d | The overdraft scripts get 350 s, and the flush of bug 591 gets 120 s | **Weaker, and undone.** A stall of minutes passed. On a tmpfs they need less than half of their old limits. |
 | 6b62aa68, f3786646 | Three tests drop pages by a seek from the end | As strict. A seek from data no longer drops them. |
 | f3786646 | The expected failure of bug 25 is not strict | It accepts no further fault, but would not report a fix. |
 | 064b073d | The expected failure of bug 9 accepts only its last check | Stricter. |
-| 13a1eedd | The test of bug 43 deletes the local list of revocations | As strict, and a new case uses that list. |
+| 13a1eedd | The test of bug 43 deletes the local list of revocations | As strict, and a new case uses that list. The script of bug 661 deletes it too, so that the list cannot replace its fix. |
+| 7cb2ad2b | The orphan that survives a revocation has a writer, not a reader | It follows the fix of bug 667, and a new test has the reader. |
+| 46dc016c | The script of bug 582 is an expected failure again | The script is unchanged. Its fix was undone, because it returned zeros. |
 
-Such a hang of the script of bug 351 occurred in 5 of 19 runs. Four were inspected, and none had a slow `rename`. The
+Such a hang of the script of bug 351 occurred in 5 of 15 runs. Four were inspected, and none had a slow `rename`. The
 lookup that should be unrelated waited in the root, behind it an invalidation waited for a directory's lock, and the callers
 continued once the cut was healed. That matches [bug 109](bug-109-blocked-lookup-blocks-siblings.md). The script now opens that lookup's parent
 before the cut. Of 24 runs none hung, and 11 showed bug 351.
@@ -129,3 +131,19 @@ Each fix of bugs 7, 24, 27, 45, 312, 332, 401 and 620 was disabled in turn at 98
 names for it failed. Bugs 118 and 527 got tests that fail without their fixes.
 
 `fsck_misses_defect_beside_other_shard.py` now also needs a result from one `fsck` that began beside the writer.
+
+The scripts of bugs 79 and 139 fail on 0.2.0 only with that release's `packaging/mount.epochfs`. That of bug 95 fails there
+only in some runs. With `--read-only`, that of bug 125 guards against a failed attempt, and passes on 0.2.0.
+
+## Exclusions of the kernel model
+
+The model no longer excuses a lost store beside a late truncation, or into a page whose WRITE has no reply. None of 20,000 seeds
+needed either exclusion. The other exclusions belong to known issues, and stay. So do the other weaker tests above.
+
+Five of those seeds fail at 988e5f02 for other reasons, and CI runs none of them:
+
+| Seeds | Failure |
+|---|---|
+| 5996 | An old time of a directory after a killed `link` |
+| 8470, 6000003660, 6000007482 | `EIO` of a load, a store and a write. Not traced. |
+| 6000008880 | `ENOSPC` of a read. Not traced. |

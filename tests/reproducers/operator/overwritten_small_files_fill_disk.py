@@ -57,7 +57,7 @@ def run_case():
             time.sleep(0.1)
         mount_path = cluster.get_path(0)
         output = cluster.run_shell(
-            f"rm {mount_path}/0/0 && {EPOCHFS} flush {mount_path} >/dev/null && echo flushed", 120
+            f"rm {mount_path}/0/0 && {EPOCHFS} flush {mount_path} >/dev/null && echo flushed", 20
         )
         print(run_command("ls", "-lR", disk_path).stdout, cluster.read_log("server-0")[-500:])
         return "flushed", output

@@ -13,7 +13,7 @@ import resource
 from support.cluster import start_cluster
 from support.files import BLOCK_BYTES, MIB, get_outcome, read_file, write_file
 from support.runner import IS_CONTROL, run_reproducer
-from support.space import OVERDRAFT_TIMEOUT_SECONDS, fill_file_system
+from support.space import fill_file_system
 
 FILE_COUNT = 48
 FILE_BYTES = MIB
@@ -44,7 +44,7 @@ def run_case():
             for index, name in enumerate(names)
         ]
         for caller_id in caller_ids:
-            assert cluster.wait_for_caller(caller_id, OVERDRAFT_TIMEOUT_SECONDS) is not None
+            assert cluster.wait_for_caller(caller_id, 50) is not None
         saved_count = sum(read_file(cluster.get_path(1, name)).count(1) for name in names)
         print(f"{saved_count=}")
         return {"lost_store_count": 0, "unlink": "ok"}, {

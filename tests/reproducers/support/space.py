@@ -8,9 +8,6 @@ import shutil
 
 from support.files import BLOCK_BYTES, MIB
 
-# Write-backs that use a whole overdraft wait for about 1,400 consecutive syncs of a server's log.
-OVERDRAFT_TIMEOUT_SECONDS = 350
-
 
 def write_concurrently(descriptors, thread_count, chunk_bytes, chunk_count):
     """Writes and closes each descriptor. Returns the number of files for each outcome."""
