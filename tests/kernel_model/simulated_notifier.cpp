@@ -23,9 +23,10 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 100us;
 
-fuse::KernelAttributes decode_attributes(const Inode& inode) {
+fuse::KernelAttributes decode_attributes(const Inode& inode, uint32_t min_link_count) {
   return {inode.is_directory() ? 0 : inode.get_size_bytes(), inode.attributes.st_mode & ALLPERMS,
-          inode.attributes.st_uid, inode.attributes.st_gid};
+          inode.attributes.st_uid, inode.attributes.st_gid,
+          std::min(static_cast<uint32_t>(inode.attributes.st_nlink), min_link_count)};
 }
 
 std::set<std::string> get_paths(const fuse::SystemCall& call) {
@@ -179,7 +180,7 @@ std::optional<fuse::KernelAttributes> SimulatedNotifier::read_after_refresh(
   if (!inode) {
     return std::nullopt;
   }
-  if (decode_attributes(*inode) == expected) {
+  if (decode_attributes(*inode, expected.min_link_count) == expected) {
     return expected;
   }
   const struct stat initial = inode->attributes;
@@ -195,7 +196,7 @@ std::optional<fuse::KernelAttributes> SimulatedNotifier::read_after_refresh(
            !are_equal(inode->attributes.st_mtim, initial.st_mtim);
   });
   enter_kernel();
-  return decode_attributes(*inode);
+  return decode_attributes(*inode, expected.min_link_count);
 }
 
 void SimulatedNotifier::look_up_path(std::string path, PathCallback on_done) {

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <chrono>
 #include <functional>
 #include <utility>
 
@@ -12,6 +13,9 @@
 
 namespace epochfs::fuse {
 namespace {
+
+// Uninterrupted appends make the kernel ignore each refresh, and must not block a removal for ever.
+constexpr Duration kLinkCountTimeout = std::chrono::seconds(3);
 
 KernelAttributes make_kernel_attributes(const proto::Access& access, uint64_t size_bytes) {
   return {access.type() == proto::FILE_TYPE_REGULAR ? size_bytes : 0, access.mode(),
@@ -327,6 +331,36 @@ Result<void> Coherence::confirm_found_owner(Request& lookup, const client::Inode
     return {};
   }
   return confirm_attributes(lookup, view);
+}
+
+bool Coherence::may_lack_links(const client::InodeView& view) {
+  const KernelInode* inode = inodes_.find_inode(view.inode_id);
+  return inode != nullptr && inode->may_lack_links && inode->open_count != 0 &&
+         view.get_link_count() > 1;
+}
+
+// A removal decrements the kernel's link count, and vfs_link refuses a count of 0. So its lookup
+// waits until that count includes the links of other clients, unless no refresh reaches the file.
+Result<void> Coherence::confirm_link_count(Request& lookup, const client::InodeView& view) {
+  if (!may_lack_links(view) || kernel_.is_own_thread(lookup.thread_id)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(lookup));
+  if (!call.accepts_placeholder || call.is_stat) {
+    return {};
+  }
+  if (const auto link_count = std::exchange(lookup.refreshed_link_count, std::nullopt)) {
+    if (*link_count < view.get_link_count()) {
+      const auto start_time = hold_start_times_.find(lookup.arrival_sequence);
+      const bool may_retry = start_time != hold_start_times_.end() &&
+                             poll_clock_ < start_time->second + kLinkCountTimeout;
+      return may_retry ? poll_request(lookup) : Result<void>();
+    }
+    inodes_.find_inode(view.inode_id)->may_lack_links = false;
+    return {};
+  }
+  return confirm_attributes(lookup, view, /*has_file_handle=*/false,
+                            static_cast<uint32_t>(view.get_link_count()));
 }
 
 bool Coherence::has_uncertain_access(InodeId inode_id) {

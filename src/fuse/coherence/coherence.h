@@ -468,6 +468,8 @@ class Coherence final : public client::UpperCache {
   Result<AttributeReply> get_placeholder_attributes(client::Operation& operation,
                                                     InodeId placeholder_id);
   Result<void> confirm_found_owner(Request& lookup, const client::InodeView& view);
+  [[nodiscard]] bool may_lack_links(const client::InodeView& view);
+  Result<void> confirm_link_count(Request& lookup, const client::InodeView& view);
   void record_attributes(KernelInode& inode, const client::InodeView& view);
   void compare_attributes(client::Operation& operation, InodeId inode_id);
   static void record_size(KernelInode& inode, uint64_t size_bytes);
@@ -478,19 +480,18 @@ class Coherence final : public client::UpperCache {
   // refreshes.cpp
   Result<void> open_unreachable_inode(Request& request, InodeId inode_id);
   Result<void> confirm_attributes(Request& request, const client::InodeView& view,
-                                  bool has_file_handle = false);
+                                  bool has_file_handle = false, uint32_t min_link_count = 0);
   [[nodiscard]] bool needs_shrink(const KernelInode& inode) const;
   Result<bool> withhold_smaller_size(Request& request, const client::InodeView& view,
                                      bool has_file_handle);
   [[nodiscard]] bool is_shrink_blocked(InodeId inode_id);
   void raise_size(InodeId inode_id, uint64_t size_bytes, const Task& on_done);
   [[nodiscard]] bool is_raising_size(InodeId inode_id);
-  void start_refresh(InodeId inode_id, pid_t thread_id);
+  void start_refresh(InodeId inode_id, pid_t thread_id, uint32_t min_link_count = 0);
   Result<void> prepare_refresh_reply(const Request& request, client::Operation& operation,
                                      const client::InodeView& view);
   void finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notification_count,
-                      const KernelAttributes& expected,
-                      const std::optional<KernelAttributes>& attributes);
+                      const KernelAttributes& expected, std::optional<KernelAttributes> attributes);
 
   // watches.cpp
   [[nodiscard]] bool needs_watch(InodeId inode_id);

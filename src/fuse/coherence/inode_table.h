@@ -70,7 +70,8 @@ struct KernelInode {
   bool has_refused_pages = false;    // The client could not reserve some of its pages.
   bool lacks_space = false;          // The last such refusal was ENOSPC.
   bool has_recalled_name = false;
-  bool may_be_mapped = false;  // It has had a page since it became mappable.
+  bool may_lack_links = false;  // Its access key was recalled while it was open.
+  bool may_be_mapped = false;   // It has had a page since it became mappable.
 };
 
 // Returns 0 for an object without an access ACL.

@@ -22,6 +22,8 @@ struct KernelAttributes {
   uint32_t mode = 0;  // Without the file type.
   uint32_t user_id = 0;
   uint32_t group_id = 0;
+  // The link count that a refresh must reach, or 0. In its result, the kernel's count up to that.
+  uint32_t min_link_count = 0;
 
   [[nodiscard]] bool has_same_permissions(const KernelAttributes& other) const {
     return mode == other.mode && user_id == other.user_id && group_id == other.group_id;

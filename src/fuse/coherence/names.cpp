@@ -73,6 +73,7 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
   }
   RETURN_IF_ERROR(confirm_size(request, operation, child->inode_id));
   RETURN_IF_ERROR(confirm_found_owner(request, *child));
+  RETURN_IF_ERROR(confirm_link_count(request, *child));
   ASSIGN_OR_RETURN(const bool is_ambiguous,
                    needs_placeholder(request, operation, parent_id, name, *child));
   if (is_ambiguous) {
@@ -196,7 +197,8 @@ std::optional<EntryReply> Coherence::make_listed_entry(const Request& request,
   const std::optional<client::InodeView> child = operation.peek_attributes(entry.child_id);
   if (!child || operation.has_listed_snapshot() || entry.child_id == root_id_ ||
       !find_unlinking_threads(request, entry.child_id).empty() ||
-      inodes_.has_other_parent(entry.child_id, directory_id) || would_resize(*child)) {
+      inodes_.has_other_parent(entry.child_id, directory_id) || would_resize(*child) ||
+      may_lack_links(*child)) {
     return std::nullopt;
   }
   return make_entry(request, directory_id, entry.name, child);

@@ -353,6 +353,7 @@ void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_
       // the attributes were invalidated. An expired name makes the path walk refresh it.
       if (has_access) {
         inodes_.expire_names_of_inode(inode_id, /*includes_expired=*/false, names);
+        inode.may_lack_links |= !inode.is_directory && inode.open_count != 0;
       }
       if (has_status && inode.has_extending_write) {
         inode.is_size_confirmed = inode.has_extending_write = false;

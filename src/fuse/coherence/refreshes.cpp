@@ -90,7 +90,7 @@ Result<void> Coherence::confirm_size(Request& request, client::Operation& operat
 
 // Succeeds once the kernel's copy of the attributes equals `view`.
 Result<void> Coherence::confirm_attributes(Request& request, const client::InodeView& view,
-                                           bool has_file_handle) {
+                                           bool has_file_handle, uint32_t min_link_count) {
   const InodeId inode_id = view.inode_id;
   KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode == nullptr) {
@@ -119,7 +119,8 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
       RETURN_IF_ERROR(follow_resize(request, inode_id, refresh->second));
     }
   }
-  if (inode->is_size_confirmed && (is_fill || inode->are_permissions_confirmed)) {
+  if (inode->is_size_confirmed && (is_fill || inode->are_permissions_confirmed) &&
+      min_link_count == 0) {
     return {};
   }
   if (std::exchange(request.refreshed_size_bytes, inode->reported.size_bytes) !=
@@ -183,7 +184,7 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
                                 (!is_fill && activity->refresh_call_count != 0))) {
       return postpone_request(request, activity->waiters);
     }
-    start_refresh(inode_id, request.thread_id);
+    start_refresh(inode_id, request.thread_id, min_link_count);
   }
   request.follows_refresh = true;
   return postpone_request(request, activities_.at(inode_id).refresh_waiters);
@@ -249,7 +250,7 @@ bool Coherence::is_raising_size(InodeId inode_id) {
   return activity != nullptr && activity->is_raising_size;
 }
 
-void Coherence::start_refresh(InodeId inode_id, pid_t thread_id) {
+void Coherence::start_refresh(InodeId inode_id, pid_t thread_id, uint32_t min_link_count) {
   PROBE("fuse.attribute_refresh");
   KernelInode& inode = *inodes_.find_inode(inode_id);
   inode.has_refreshed_size |= !inode.is_size_confirmed;
@@ -270,8 +271,10 @@ void Coherence::start_refresh(InodeId inode_id, pid_t thread_id) {
   };
   const auto call_stat = [=, this] {
     const KernelInode* current = inodes_.find_inode(inode_id);
+    KernelAttributes target = expected;
+    target.min_link_count = min_link_count;
     refresh_attributes(
-        inode_id, thread_id, expected,
+        inode_id, thread_id, target,
         std::bind_front(&Coherence::finish_refresh, this, inode_id, thread_id,
                         current == nullptr ? 0 : current->notification_count, expected),
         on_returned);
@@ -316,8 +319,15 @@ Result<void> Coherence::prepare_refresh_reply(const Request& request, client::Op
 
 void Coherence::finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notification_count,
                                const KernelAttributes& expected,
-                               const std::optional<KernelAttributes>& attributes) {
+                               std::optional<KernelAttributes> attributes) {
   Activity& activity = activities_.at(inode_id);
+  if (attributes) {
+    const uint32_t link_count = std::exchange(attributes->min_link_count, 0);
+    for (const RequestPointer& request : activity.refresh_waiters) {
+      request->refreshed_link_count =
+          std::max(request->refreshed_link_count.value_or(0), link_count);
+    }
+  }
   const bool was_answered = std::exchange(activity.is_refresh_answered, false);
   activity.is_refreshing = false;
   if (const auto state = append_states_.find(inode_id); state != append_states_.end()) {

@@ -116,6 +116,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   std::optional<Duration> stall_start_time;
   bool has_unknown_call = false;  // At that fence.
   bool needs_current_status = false;
+  std::optional<uint32_t> refreshed_link_count;  // See confirm_link_count.
   uint8_t ignored_refresh_count = 0;
   uint8_t failed_shrink_count = 0;  // See withhold_smaller_size.
   bool has_raised_size = false;     // After its refresh was impossible.

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cerrno>
 #include <chrono>
@@ -45,7 +46,8 @@ KernelAttributes decode_status(const struct statx& status, const KernelAttribute
       status.stx_gid == kOverflowId && is_unmapped("gid_map", expected.group_id);
   return {S_ISREG(status.stx_mode) ? status.stx_size : 0, status.stx_mode & kModeMask,
           is_user_hidden ? expected.user_id : status.stx_uid,
-          is_group_hidden ? expected.group_id : status.stx_gid};
+          is_group_hidden ? expected.group_id : status.stx_gid,
+          std::min(status.stx_nlink, expected.min_link_count)};
 }
 
 }  // namespace
