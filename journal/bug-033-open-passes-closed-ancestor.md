@@ -52,7 +52,8 @@ has no OPEN requests. Its request equals that of a `stat`.
 ## Limits
 
 Threads of one user outside the daemon's PID namespace share one check, because all have the thread id 0, and a hidden
-caller that has no request waiting at the recall is not checked. Both need a thread that the kernel preempts in its path
+caller that has no request waiting at the recall is not checked. The first is [bug 710](bug-710-second-hidden-caller-passes-closed-ancestor.md).
+The second needs a thread that the kernel preempts in its path
 walk from before the `chmod` until after the next change, as the same race on ext4 does. No test can hold a thread there.
 
 A user who has the object open can see or change its attributes through that descriptor, so its requests are not checked. Nor are

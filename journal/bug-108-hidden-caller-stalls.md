@@ -24,3 +24,9 @@ The cost is a LOOKUP for each name on each path of such a caller. Visible caller
 The stall remains if a visible process has cached the directory's names, or while another request of the mount waits for
 long. By the code, the rename of a directory that another kernel knows can cause it too. With `--visible-reader` the script shows the first case, as an expected failure. Restarting a hidden call there was tried and undone: all such threads have the id 0, so a
 second restart reached the program as `ESTALE` in the kernel model.
+
+A later tester (a model) confirmed the stall for renames of one directory on two mounts, with only hidden callers on one of them.
+`tests/reproducers/history/hidden_directory_renames_stall.py` is an expected failure. By the code, there are two causes. The daemon's
+own lookups give names a timeout, and `start_watcher_wait` raises a fence for stale names even if none has a timeout. Removing the
+first cause alone failed: 3 of 3 runs still stalled. The second fence was left, because it also keeps lookups away from the dentry
+that the waiting `rename` is about to move.
