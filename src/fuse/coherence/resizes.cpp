@@ -259,12 +259,12 @@ Result<void> Coherence::follow_page_truncation(Request& fill, const Resize& resi
     std::string wait_function;
     system::open_thread_file(resize.thread_id, "wchan") >> wait_function;
     // An asynchronous or spliced call counts as a read, but may be the stalled write itself.
-    const bool may_write =
-        call.is_write ||
-        parse_call_registers(call.registers).value_or(CallRegisters{}).number == SYS_io_uring_enter;
-    const bool is_in_later_call = (call.is_read && !may_write) ||
-                                  call.registers.starts_with('-') ||  // A page fault.
-                                  wait_function.starts_with("rwsem_down_write");
+    const CallRegisters registers = parse_call_registers(call.registers).value_or(CallRegisters{});
+    const bool may_write = call.is_write || registers.number == SYS_io_uring_enter;
+    const bool is_in_later_call =
+        (call.is_read && !may_write) ||
+        (registers.number < 0 && !registers.is_worker) ||  // A page fault.
+        wait_function.starts_with("rwsem_down_write");
     if (!status || (!status->is_runnable && !status->is_uninterruptible) || is_in_later_call ||
         (resize.kind == RequestKind::kMutation && (call.is_write || call.is_read))) {
       PROBE("fuse.stalled_resize_has_returned");

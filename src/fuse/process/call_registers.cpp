@@ -21,8 +21,11 @@ std::optional<CallRegisters> parse_call_registers(std::string_view text) {
   if (!(values >> call.number)) {
     return std::nullopt;
   }
-  for (uint64_t& argument : call.arguments) {
-    values >> std::hex >> argument;
+  values >> std::hex;
+  if (call.number >= 0) {  // The kernel prints no arguments for a negative number.
+    for (uint64_t& argument : call.arguments) {
+      values >> argument;
+    }
   }
   uint64_t stack_pointer = 0;
   if (uint64_t program_counter = 0;

@@ -23,4 +23,4 @@ def run_case():
         return 0, result.returncode
 
 
-run_reproducer(run_case)
+run_reproducer(run_case, needs_disk=True)

@@ -73,7 +73,7 @@ def drop_privileges():
 def run_reproducer(run_case, is_unprivileged=False, needs_disk=False):
     """`run_case()` returns an Outcome, or the pair (expected, actual).
 
-    `needs_disk` is for a race that the short commits on a tmpfs make rarer.
+    `needs_disk` is for a bug that shows more rarely on a tmpfs, or not at all.
     """
     if NAMESPACE_VARIABLE not in os.environ:
         sys.exit(run_in_namespaces(needs_disk))
