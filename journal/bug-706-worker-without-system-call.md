@@ -22,7 +22,7 @@ The parser reads no arguments after a negative number, and `follow_page_truncati
 ## Tests
 
 `polled_io_uring_append_overwrites.py` and `io_uring_write_zeroes_saved_append.py` in `tests/reproducers/programs`. They failed
-3 of 3 and 4 of 4 runs without the fix.
+3 of 3 and 4 of 4 runs without the fix, and each passed 4 of 4 with it.
 
 ## Cost
 
