@@ -133,10 +133,15 @@ InodeId Coherence::find_starved_file(const Drain& drain) {
 
 // Writers on two mounts can pass the lease on before each download of a read ends. Returns whether
 // the drain must still wait for such a read. Later direct writes wait for the drain. A fill that
-// waits for a lease does not count, because its grant can depend on this recall.
+// waits for a lease does not count, because its grant can depend on this recall. Each waiting fill
+// of a mappable file counts, because it downloads its blocks before it can reserve its pages.
 bool Coherence::wait_for_starved_read(Drain& drain, bool is_size_stable) {
   const TimePoint time = runtime_.get_time();
-  if (!is_size_stable || has_held_request(drain.starved_file_id, &Request::is_loading) ||
+  const KernelInode* inode = inodes_.find_inode(drain.starved_file_id);
+  const bool is_mappable = inode != nullptr && inode->mappable_count != 0;
+  if (!is_size_stable ||
+      has_held_request(drain.starved_file_id,
+                       is_mappable ? &Request::waits_for_client : &Request::is_loading) ||
       has_activity(drain, &Activity::is_refreshing)) {
     drain.read_time = time;
   }
