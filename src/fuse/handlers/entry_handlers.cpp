@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+#include <cerrno>
 #include <cstdio>
 #include <string>
 #include <vector>
@@ -123,6 +125,18 @@ Result<void> reply_to_earlier_link(InodeId inode_id, const EntryName& entry, Fus
   return {};
 }
 
+// The link is applied, so after EINTR the kernel would keep the absent name and the old attributes.
+void invalidate_link_after_signal(FuseRequest& request, InodeId inode_id, const EntryName& entry) {
+  request.reply_to_signal = [=, &adapter = get_adapter(request.handle), handle = request.handle] {
+    std::vector ranges{make_attribute_range(inode_id), make_attribute_range(entry.parent_id),
+                       make_key_range(entry.parent_id, get_entry_position(entry.name))};
+    std::ranges::sort(ranges, {}, &KeyRange::begin);
+    adapter.get_runtime().post_task(
+        [&adapter, ranges] { adapter.get_coherence().invalidate_ranges(ranges, [] {}); });
+    fuse_reply_err(handle, EINTR);
+  };
+}
+
 void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, const char* name) {
   const FuseRequestPointer link_request = get_adapter(handle).make_mutation_request(
       handle,
@@ -138,6 +152,7 @@ void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, c
         RETURN_IF_ERROR(coherence.confirm_size(request, operation, inode_id));
         ASSIGN_OR_RETURN(const client::InodeView child,
                          operation.link_object(inode_id, entry.parent_id, entry.name));
+        invalidate_link_after_signal(request, inode_id, entry);
         RETURN_IF_ERROR(
             save_descriptor_link(request, std::bind_front(reply_to_earlier_link, inode_id, entry)));
         return reply_with_entry(request, entry, child);
