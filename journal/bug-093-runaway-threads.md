@@ -37,3 +37,22 @@ held did not return before that call.
 ## Cost
 
 A stall probe can wait for one more scan. A build does not reach this code unless its leases are recalled.
+
+## Limit
+
+At a load average above 250, `data/full_file_system_starts_unbounded_threads.py` twice exceeded its limit of 11 s per call.
+It stops at that limit, so the full duration of those calls is unknown. Under less load, the longest call of a run took 4 to 11 s.
+
+Traces of such passing runs show the wait. A shard recalls space that the pages of a mount hold. Their drain often takes 1, 2 or 3 s,
+which are multiples of the interval of its stall probes. The mount returns the space only when the shard repeats its recall,
+up to 1 s later. A write needs two refusals before it fails, and so waits for several such rounds. No timeout bounds their sum.
+
+## Failed attempts
+
+Each row has five runs of 40 s. Neither change was kept, because neither removes the wait.
+
+| Change | Longest call of a run |
+|---|---|
+| None | 4.8 to 10.8 s |
+| Repeat the space recall every 250 ms | 5.3 to 7.1 s |
+| Probe a drain every 250 ms, which can also exhaust its restarts sooner | 4.9 to 6.3 s |

@@ -17,6 +17,8 @@ The recall also waits for such a fill.
 
 `tests/reproducers/programs/read_starves_beside_read_write_appenders.py` showed it, and passes now.
 
+It shared a regression with [bug 388](bug-388-page-fault-starves.md), which is repaired.
+
 ## Cost
 
 That of bug 106.

@@ -20,7 +20,8 @@ recall restarts only if a write or resize is in progress.
 
 The reader's own drain also stalled for 1 s, up to eight times in 90 s. It waited for a
 [starved fill](bug-106-read-starves-beside-appends.md) that had no lease, and whose grant waited for that drain. It now waits only
-for a fill that has its lease.
+for a fill that has its lease, unless the file is mappable. Without that exception, [bug 388](bug-388-page-fault-starves.md)
+and bug 390 returned.
 
 ## Tests
 
@@ -37,6 +38,8 @@ counts too. With `--capabilities` the script took 7.9 s and lost the lock in two
 ## Limit
 
 The removal of `security.capability` can belong to an announced write, so a recall can still wait for one probe beside it.
+
+A recall of a file that is open with `O_RDWR` can still wait for up to 1 s for a starved fill that has no lease.
 
 ## Cost
 

@@ -1,5 +1,6 @@
 // Fixed orders of events in the drain and the invalidation of a recall.
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <chrono>
@@ -129,6 +130,26 @@ TEST_F(RecallOrder, ADrainWaitsForAStarvedFillOnlyIfThatHasItsLease) {
       on_done({});
     }
     EXPECT_EQ(release_count_, has_lease ? 0 : 1);
+  }
+}
+
+// Such a fill is not loading, because it downloads its blocks before it reserves its pages.
+TEST_F(RecallOrder, ADrainWaitsForAStarvedFillOfAMappableFileWithoutAReservation) {
+  look_up_file(kVisibleThreadId);
+  ASSERT_TRUE(coherence_.open_file(kVisibleThreadId, file_id_, O_RDWR).is_mappable);
+  const RequestPointer fill =
+      start_request(kVisibleThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
+  coherence_.hold_request(*fill);
+  fill->missed_lease_count = 2;
+  fill->waits_for_client = true;
+  ASSERT_TRUE(
+      coherence_.write_back_ranges({make_object_range(file_id_)}, [this] { ++release_count_; }));
+  for (const int expected_release_count : {0, 1}) {  // The timeout of the wait is 1 s.
+    cluster_.run_for(600ms);
+    for (const Kernel::InodeListCallback& on_done : std::exchange(kernel_.inode_jobs, {})) {
+      on_done({});
+    }
+    EXPECT_EQ(release_count_, expected_release_count);
   }
 }
 
