@@ -14,11 +14,22 @@ After `rmdir build; mkdir build` on another mount, `getcwd` in the old directory
 
 ## Attempts
 
-None was built. Dropping the dentry at the recall is wrong, because a recall precedes the change and does not say which one
-follows: it would detach the mounts beneath a directory that stays. So `rmdir` and a replacing `rename` would have to wait for
-the watchers, as a move does since [bug 70](bug-070-moved-directory-keeps-old-parent.md). Each removal of a directory
-that another kernel knows would then take several round trips, and wait for a cut office.
+Dropping the dentry at the recall is wrong, because a recall precedes the change and does not say which one follows: it
+would detach the mounts beneath a directory that stays.
+
+A prototype made `rmdir` and a replacing `rename` wait for the watchers, as a move does since
+[bug 70](bug-070-moved-directory-keeps-old-parent.md). Each watcher looked up the last path of the removed directory, which
+unhashes its dentry. Both scripts passed. But `rm -rf` of 100 directories with one file each took 35.7 to 36.1 s instead
+of 0.6 to 0.7 s (three runs each, round trip 40 ms), once another mount had looked up an absent name in each, as a
+compiler does. By [bug 391](bug-391-listed-directory-stays-watched.md), any visit has that effect before Linux 6.18.
+
+The prototype was withdrawn, because its bug is worse: deletions must not take a round trip each, and a build deletes
+trees that other machines have read. No request reports a working directory, so the wait cannot be limited to those.
+
+An update without the wait was not built. It would only shorten the wrong answer, and its lookups of old paths could meet
+the writer's next `rename` and detach mounts, as in bug 69.
 
 ## Tests
 
-`tests/reproducers/programs/getcwd_names_recreated_directory.py` is an expected failure.
+`getcwd_names_recreated_directory.py` and `getcwd_names_removed_directory.py` in `tests/reproducers/programs` are
+expected failures.
