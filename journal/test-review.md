@@ -119,6 +119,8 @@ By a reviewer (a model) who wrote none of the changes in this table.
 | 13a1eedd | The test of bug 43 deletes the local list of revocations | As strict, and a new case uses that list. The script of bug 661 deletes it too, so that the list cannot replace its fix. |
 | 7cb2ad2b | The orphan that survives a revocation has a writer, not a reader | It follows the fix of bug 667, and a new test has the reader. |
 | 46dc016c | The script of bug 582 is an expected failure again | The script is unchanged. Its fix was undone, because it returned zeros. |
+| 2d9b6808 | A refresh in the kernel model also returns the link count | As strict. It mirrors `decode_status`, and no check has changed. |
+| 4da4ad79 | `warmup_fails_on_bind_mounted_file.py` uses a disk again | As strict as before 29bc5044. |
 
 Such a hang of the script of bug 351 occurred in 5 of 15 runs. Four were inspected, and none had a slow `rename`. The
 lookup that should be unrelated waited in the root, behind it an invalidation waited for a directory's lock, and the callers
