@@ -85,8 +85,10 @@ void merge_earlier_needs(Session& session, OperationState& state) {
   }
 }
 
+// ESTALE too concerns a single object of the request, which the next attempt may not need.
 bool is_denied(const SharedOutcome& request) {
-  return request->error && request->error->code == std::errc::permission_denied;
+  return request->error && (request->error->code == std::errc::permission_denied ||
+                            request->error->code == std::errc{ESTALE});
 }
 
 bool is_denial_of(const LeaseNeeds& needs, const RepeatedRequest& request) {
