@@ -74,6 +74,10 @@ void CacheClient::send_requests(
     proto::CacheRequest request,
     const std::function<void(const std::vector<size_t>&, proto::CacheReply)>& on_reply,
     const Task& on_done) {
+  const bool is_release = !request.released_keys().empty();
+  if (is_release) {
+    request.mutable_keys()->Swap(request.mutable_released_keys());
+  }
   // The first part has the elements without a connected node.
   std::vector<NodeRequest> parts(1);
   for (int index = 0; index < request.keys_size() + request.entries_size(); ++index) {
@@ -87,6 +91,8 @@ void CacheClient::send_requests(
     if (is_put) {
       part.value_bytes += request.entries(index).encoded_value().size();
       *part.request.add_entries() = std::move(*request.mutable_entries(index));
+    } else if (is_release) {
+      part.request.add_released_keys(std::move(*request.mutable_keys(index)));
     } else {
       part.request.add_keys(std::move(*request.mutable_keys(index)));
     }
@@ -133,6 +139,14 @@ void CacheClient::claim_values(proto::KeySpace key_space, const std::vector<std:
   request.set_key_space(key_space);
   request.set_claims_misses(true);
   request.mutable_keys()->Assign(keys.begin(), keys.end());
+  send_requests(
+      std::move(request), [](const std::vector<size_t>&, const proto::CacheReply&) {}, [] {});
+}
+
+void CacheClient::release_claims(proto::KeySpace key_space, const std::vector<std::string>& keys) {
+  proto::CacheRequest request;
+  request.set_key_space(key_space);
+  request.mutable_released_keys()->Assign(keys.begin(), keys.end());
   send_requests(
       std::move(request), [](const std::vector<size_t>&, const proto::CacheReply&) {}, [] {});
 }

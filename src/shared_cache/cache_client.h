@@ -55,8 +55,13 @@ class CacheClient {
   // wait. The caller must fetch its misses without waiting for later parts.
   void get_or_claim_values(proto::KeySpace key_space, std::vector<std::string> keys,
                            PartHandler on_part);
+  // As get_or_claim_values. Without `claims_misses` no key waits, so there is one part.
+  void start_lookup(proto::KeySpace key_space, std::vector<std::string> keys, bool claims_misses,
+                    PartHandler on_part);
   // Only announces the put of the values that are missing.
   void claim_values(proto::KeySpace key_space, const std::vector<std::string>& keys);
+  // Ends this client's claims on `keys`, for which no put will follow.
+  void release_claims(proto::KeySpace key_space, const std::vector<std::string>& keys);
   // Drops the values above kMaxValueBytes, and those beyond `max_queued_bytes`. Puts that overlap
   // in time have no order.
   void put_values(proto::KeySpace key_space, std::vector<KeyValue> entries, Task on_done = [] {});
@@ -67,14 +72,12 @@ class CacheClient {
 
   // Returns null if no node is connected.
   [[nodiscard]] CacheLink* select_link(std::string_view key);
-  // Divides `keys` and `entries` of `request`, of which one is empty, among the nodes. Passes each
+  // Divides the one repeated field of `request` that is not empty among the nodes. Passes each
   // reply to `on_reply` with the indexes of its elements, and finally runs `on_done`.
   void send_requests(
       proto::CacheRequest request,
       const std::function<void(const std::vector<size_t>&, proto::CacheReply)>& on_reply,
       const Task& on_done);
-  void start_lookup(proto::KeySpace key_space, std::vector<std::string> keys, bool claims_misses,
-                    PartHandler on_part);
   void request_values(const SharedLookup& lookup, const std::vector<size_t>& key_indexes);
   void decode_values(const SharedLookup& lookup);
   void deliver_part(const SharedLookup& lookup);

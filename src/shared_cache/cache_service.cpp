@@ -88,11 +88,17 @@ Result<void> CacheService::handle_request(Peer& peer, const proto::Message& mess
                       int{message.body_case()});
   }
   const proto::CacheRequest& request = message.cache_request();
-  if (request.keys_size() + request.entries_size() > kMaxRequestKeyCount) {
+  const int key_count = request.keys_size() + request.released_keys_size();
+  if (key_count + request.entries_size() > kMaxRequestKeyCount) {
     return make_error(std::errc::message_size, "key_count={} and entry_count={} exceed {}",
-                      request.keys_size(), request.entries_size(), kMaxRequestKeyCount);
+                      key_count, request.entries_size(), kMaxRequestKeyCount);
   }
   RETURN_IF_ERROR(store_entries(request));
+  for (const std::string& key : request.released_keys()) {
+    ASSIGN_OR_RETURN(const disk_cache::RecordKey record_key,
+                     make_record_key(request.key_space(), key));
+    claims_.release_claim(record_key.name, peer.peer_id);
+  }
   if (request.key_space() != proto::KEY_SPACE_HINT || sender.may_act_as_root()) {
     return look_up_keys(peer, message.request_id(), request);
   }

@@ -24,6 +24,12 @@ bool ClaimTable::claim_record(const disk_cache::RecordName& name, uint64_t peer_
   return true;
 }
 
+void ClaimTable::release_claim(const disk_cache::RecordName& name, uint64_t peer_id) {
+  if (const auto claim = claims_.find(name); claim != claims_.end() && claim->second == peer_id) {
+    claims_.erase(claim);
+  }
+}
+
 void ClaimTable::release_peer(uint64_t peer_id) {
   absl::erase_if(claims_, [&](const auto& claim) { return claim.second == peer_id; });
 }

@@ -16,6 +16,8 @@ class ClaimTable {
   // Returns false if another peer has the claim.
   bool claim_record(const disk_cache::RecordName& name, uint64_t peer_id, TimePoint now);
   void release_record(const disk_cache::RecordName& name) { claims_.erase(name); }
+  // Has no effect if another peer has the claim.
+  void release_claim(const disk_cache::RecordName& name, uint64_t peer_id);
   void release_peer(uint64_t peer_id);
 
  private:

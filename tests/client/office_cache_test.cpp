@@ -24,12 +24,12 @@ class OfficeCacheReads : public testing::Test {
            static_cast<double>(content.size());
   }
 
-  TestClient& add_restricted_client() {
+  TestClient& add_restricted_client(uint32_t site_index = 0) {
     proto::Credential credential;
     credential.set_credential_id(77);
     credential.set_role(proto::ROLE_CLIENT);
     credential.add_user_ids(1000);
-    return cluster.add_client({.credential = credential});
+    return cluster.add_client({.site_index = site_index, .credential = credential});
   }
 
   // The result is absent if the peer closes the connection.
@@ -157,6 +157,55 @@ TEST_F(OfficeCacheReads, ConcurrentReadersShareOneDownload) {
     downloaded_bytes += readers[index]->get_status().wan_received_bytes;
   }
   EXPECT_LT(downloaded_bytes, kMiB + (kMiB / 10));
+}
+
+// A restricted client of the second office has claimed the value of the file's first block.
+class ClaimedOfficeValue : public OfficeCacheReads {
+ protected:
+  // `alter_reply` receives the claimant's first reply with data.
+  void start_claimant(const std::function<void(proto::Message&)>& alter_reply) {
+    ASSERT_OK(writer.set_attributes("/d/a", {.mode = 0666}));
+    ASSERT_OK(claimant.get_attributes("/d/a"));
+    ASSERT_OK(neighbor.get_attributes("/d/a"));
+    cluster.get_network().set_message_filter([this, alter_reply](const auto&, const auto&,
+                                                                 proto::Message& message) {
+      const proto::ReadBlocksReply& reply = message.shard_reply().read_blocks();
+      if (!reply.salts().empty() && !reply.blocks().empty() && !std::exchange(is_altered, true)) {
+        alter_reply(message);
+      }
+      return true;
+    });
+    claimant.start_attempt(
+        [this](Operation& operation) { return operation.read_data(inode_id, 0, 1); });
+    ASSERT_TRUE(cluster.get_world().run_until([this] { return is_altered; }));
+    start_time = cluster.get_world().get_elapsed_time();
+  }
+
+  void expect_undelayed_read() {
+    ASSERT_OK(neighbor.run_attempt(
+        [&](Operation& operation) { return operation.read_data(inode_id, 0, 1); }));
+    EXPECT_LT(cluster.get_world().get_elapsed_time() - start_time,
+              shared_cache::kClaimDuration / 2);
+  }
+
+  TestClient& claimant = add_restricted_client(/*site_index=*/1);
+  TestClient& neighbor = add_restricted_client(/*site_index=*/1);
+  bool is_altered = false;
+  Duration start_time{};
+};
+
+TEST_F(ClaimedOfficeValue, IsReleasedAfterAReplyWithoutIt) {
+  start_claimant([](proto::Message& reply) {
+    reply.mutable_shard_reply()->mutable_read_blocks()->clear_salts();
+  });
+  expect_undelayed_read();
+}
+
+TEST_F(ClaimedOfficeValue, DoesNotDelayAnExclusiveHolder) {
+  // The claimant's request stays unanswered.
+  start_claimant([](proto::Message& reply) { reply.set_request_id(1'000'000); });
+  ASSERT_OK(neighbor.write_file("/d/a", 1, "x"));
+  expect_undelayed_read();
 }
 
 TEST_F(OfficeCacheReads, DeadPausedAndStalledEdgesAreMisses) {

@@ -152,7 +152,12 @@ void BlockFetcher::send_request(Request request) {
                                     .after_sequence = request.after_sequence,
                                     .channel = is_urgent ? Channel::kControl : Channel::kBulk,
                                     .expected_reply_bytes = request.size_bytes};
-  reader_.read_blocks(std::move(blocks), options,
+  // No other mount can download a file that this one holds exclusively, and the request of a
+  // restricted one waits for a recall of this one.
+  const bool shares_download = !std::ranges::all_of(request.spans, [this](const Span& span) {
+    return is_exclusive(cache_.get_mode({span.inode_id, kStatusPosition}));
+  });
+  reader_.read_blocks(std::move(blocks), options, shares_download,
                       [this, control_bytes, size_bytes = options.expected_reply_bytes,
                        on_reply = register_request(std::move(request))](Result<BlockData> data) {
                         in_flight_bytes_ -= size_bytes;

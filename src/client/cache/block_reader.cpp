@@ -50,6 +50,7 @@ struct BlockReader::Read {
   struct KeyedBlock {
     VersionedBlock block;
     uint32_t trailing_zero_count = 0;
+    std::string cache_key;
   };
 
   // Returns how many of `requested_blocks` need no lookup.
@@ -58,6 +59,7 @@ struct BlockReader::Read {
 
   std::vector<VersionedBlock> blocks;
   ShardRequestOptions options;
+  bool shares_download = true;
   ReplyHandler on_reply;
   size_t unfinished_count = blocks.size();
   // The hints that other mounts have claimed and not put yet. Absent before the first answer.
@@ -81,7 +83,7 @@ size_t BlockReader::Read::add_reply(const std::vector<VersionedBlock>& requested
   for (const VersionedBlock& block : requested_blocks) {
     proto::Block& answer = answers[block.key];
     if (!answer.cache_key().empty()) {
-      keyed_blocks.push_back({block, answer.trailing_zero_count()});
+      keyed_blocks.push_back({block, answer.trailing_zero_count(), answer.cache_key()});
       cache_keys.push_back(answer.cache_key());
       continue;
     }
@@ -95,8 +97,10 @@ size_t BlockReader::Read::add_reply(const std::vector<VersionedBlock>& requested
 }
 
 void BlockReader::read_blocks(std::vector<VersionedBlock> blocks,
-                              const ShardRequestOptions& options, ReplyHandler on_reply) {
-  const auto read = std::make_shared<Read>(Read{std::move(blocks), options, std::move(on_reply)});
+                              const ShardRequestOptions& options, bool shares_download,
+                              ReplyHandler on_reply) {
+  const auto read = std::make_shared<Read>(
+      Read{std::move(blocks), options, shares_download, std::move(on_reply)});
   if (cache_.is_available()) {
     cache_.get_or_claim_values(proto::KEY_SPACE_HINT, make_hint_keys(read->blocks),
                                std::bind_front(&BlockReader::receive_hints, this, read));
@@ -132,7 +136,7 @@ void BlockReader::receive_hints(const SharedRead& read,
 }
 
 void BlockReader::request_blocks(const SharedRead& read, std::vector<VersionedBlock> blocks,
-                                 proto::BlockFormat format) {
+                                 proto::BlockFormat format, std::vector<std::string> claimed_keys) {
   if (blocks.empty()) {
     return;
   }
@@ -141,12 +145,16 @@ void BlockReader::request_blocks(const SharedRead& read, std::vector<VersionedBl
   proto::ShardRequest request = make_block_request(blocks, format);
   requester_.send_request(
       std::move(request), options,
-      [this, read, format, blocks = std::move(blocks)](Result<proto::ShardReply> reply) {
+      [this, read, format, blocks = std::move(blocks),
+       claimed_keys = std::move(claimed_keys)](Result<proto::ShardReply> reply) {
         if (format == proto::BLOCK_FORMAT_SALTED_DATA) {
+          // After a recall the reply has no value, or that of another version, for a claimed key.
           put_office_blocks(cache_,
                             reply ? make_office_values(reply->read_blocks())
                                   : std::vector<shared_cache::KeyValue>(),
-                            blocks);
+                            blocks, [&cache = cache_, claimed_keys] {
+                              cache.release_claims(proto::KEY_SPACE_CONTENT, claimed_keys);
+                            });
         }
         if (reply) {
           finish_blocks(*read, read->add_reply(blocks, *reply->mutable_read_blocks()));
@@ -160,17 +168,19 @@ void BlockReader::request_blocks(const SharedRead& read, std::vector<VersionedBl
 
 void BlockReader::look_up_blocks_if_ready(const SharedRead& read) {
   if (read->awaited_hint_count == 0 && !read->cache_keys.empty()) {
-    cache_.get_or_claim_values(proto::KEY_SPACE_CONTENT, std::exchange(read->cache_keys, {}),
-                               std::bind_front(&BlockReader::receive_values, this, read));
+    cache_.start_lookup(proto::KEY_SPACE_CONTENT, std::exchange(read->cache_keys, {}),
+                        read->shares_download,
+                        std::bind_front(&BlockReader::receive_values, this, read));
   }
 }
 
 void BlockReader::receive_values(const SharedRead& read,
                                  std::vector<shared_cache::LookupResult> results) {
   std::vector<VersionedBlock> missing_blocks;
+  std::vector<std::string> claimed_keys;
   uint64_t hit_bytes = 0;
   for (auto& [index, value] : results) {
-    const auto& [block, trailing_zero_count] = read->keyed_blocks[index];
+    const auto& [block, trailing_zero_count, cache_key] = read->keyed_blocks[index];
     if (value) {
       PROBE("client.office_hit");
       hit_bytes += value->erase(0, kBlockSaltBytes).append(trailing_zero_count, '\0').size();
@@ -178,12 +188,16 @@ void BlockReader::receive_values(const SharedRead& read,
     } else {
       PROBE("client.office_miss");
       missing_blocks.push_back(block);
+      if (read->shares_download) {
+        claimed_keys.push_back(cache_key);
+      }
     }
   }
   COUNT_METRIC("office_cache_read_bytes_total", "File data received from the office cache.",
                hit_bytes);
   const size_t hit_count = results.size() - missing_blocks.size();
-  request_blocks(read, std::move(missing_blocks), proto::BLOCK_FORMAT_SALTED_DATA);
+  request_blocks(read, std::move(missing_blocks), proto::BLOCK_FORMAT_SALTED_DATA,
+                 std::move(claimed_keys));
   finish_blocks(*read, hit_count);
   context_.retry_operations();
 }

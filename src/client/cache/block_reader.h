@@ -25,9 +25,10 @@ class BlockReader {
   BlockReader(SessionContext& context, ShardRequester& requester, shared_cache::CacheClient& cache)
       : context_(context), requester_(requester), cache_(cache) {}
 
-  // Runs `on_reply` as a later task, and then retries the waiting operations.
+  // Runs `on_reply` as a later task, and then retries the waiting operations. Without
+  // `shares_download` it neither claims a value nor waits for another mount's claim on one.
   void read_blocks(std::vector<VersionedBlock> blocks, const ShardRequestOptions& options,
-                   ReplyHandler on_reply);
+                   bool shares_download, ReplyHandler on_reply);
 
  private:
   struct Read;
@@ -35,7 +36,7 @@ class BlockReader {
 
   void receive_hints(const SharedRead& read, const std::vector<shared_cache::LookupResult>& hints);
   void request_blocks(const SharedRead& read, std::vector<VersionedBlock> blocks,
-                      proto::BlockFormat format);
+                      proto::BlockFormat format, std::vector<std::string> claimed_keys = {});
   void look_up_blocks_if_ready(const SharedRead& read);
   void receive_values(const SharedRead& read, std::vector<shared_cache::LookupResult> results);
   static void finish_blocks(Read& read, size_t block_count);
