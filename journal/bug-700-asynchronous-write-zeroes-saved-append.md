@@ -29,4 +29,4 @@ An announcement from `io_submit` holds the lock, and waits for a drain like that
 ## Cost
 
 If a thread reads with one of those calls after a write whose return the daemon could not observe, a fill beyond that write can
-give `EIO`, as in [bug 702](bug-702-unknown-writers-fail-fills.md).
+give `EIO`.

@@ -1,24 +1,30 @@
 # Bug 702: readers of a growing file get EIO or SIGBUS beside untraceable writers
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
 ## Symptom
 
-Two untraceable processes overwrite the start of a file through `O_RDWR`, while another mount appends. A read of the last record
-gives `EIO` within seconds, or a load raises `SIGBUS`. Writes through io_uring also cause it. No loss was seen.
+Two untraceable processes overwrote the start of a file through `O_RDWR`, while another mount appended. A read of the last record
+gave `EIO` within seconds, or a load raised `SIGBUS`. Writes through io_uring or by 32-bit programs also caused it. No loss was seen.
 
 ## Cause
 
-By the code, an unknown call may not hold the inode's lock, so `prepare_announced_write` admits it while a drain postpones fills.
-The write sleeps on such a fill. The drain uses up its restarts, the other mount extends the file, and `follow_page_truncation`
-fails the fill, whose data the write would zero.
+An unknown call may not hold the inode's lock, so `prepare_announced_write` admits it while a drain postpones fills. The write
+slept on such a fill. The drain used up its four restarts, the other mount extended the file, and `follow_page_truncation` failed
+the fill, whose data the write could zero.
 
-## Attempts
+## Fix
 
-None was run. Postponing an unknown call can make the drain wait for a lock that this call holds.
+A drain always restarts for an announced write that has neither sent its WRITE nor stalled before. After eight such further
+restarts it postpones every announcement, which ends the series. The conditions for failing a fill are unchanged.
 
 ## Tests
 
-`tests/reproducers/programs/read_beside_untraceable_writers_gives_eio.py` shows it. It is a race.
+`tests/reproducers/programs/read_beside_untraceable_writers_gives_eio.py` fails without the fix, and passes with it.
+
+## Cost
+
+A recall can restart eight more times. If an unknown call is then postponed while it holds the inode's lock, the recall waits for
+up to two probes of 1 s each.

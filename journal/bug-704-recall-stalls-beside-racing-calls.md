@@ -21,6 +21,10 @@ The slowest lasted 5.3 s. In the two drains that were examined, a fill was held 
 after it had taken that punch for stalled. Whether a remote write into the hole is safe then was not tested. Four runs also
 looked for a runnable thread without CPU time for 1.5 s, and found none.
 
+[Bug 780](bug-780-thread-scan-starves-fill.md) also stalled a file without limit under load, but nothing shows that it caused these
+two runs. Before its fix, a variant of the script below with mappings and 1,500 idle threads did not stall in one run of 45 s.
+
 ## Tests
 
-None, because no script shows it.
+`tests/reproducers/history/racing_data_calls_stall.py` is an expected failure that follows the description above, because the
+original script was not kept. It is a race, and has not shown the stall.

@@ -26,5 +26,4 @@ The parser reads no arguments after a negative number, and `follow_page_truncati
 
 ## Cost
 
-Such workers now have the limits of other workers: a write can fail once with `ESTALE`, and
-[bug 702](bug-702-unknown-writers-fail-fills.md) applies.
+Such workers now have the limits of other workers: a write can fail once with `ESTALE`.

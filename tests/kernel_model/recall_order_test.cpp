@@ -153,6 +153,23 @@ TEST_F(RecallOrder, ADrainWaitsForAStarvedFillOfAMappableFileWithoutAReservation
   }
 }
 
+TEST_F(RecallOrder, ADrainWaitsForTheThreadScanOfAStarvedFill) {
+  const RequestPointer fill =
+      start_request(kVisibleThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
+  coherence_.hold_request(*fill);
+  fill->missed_lease_count = 2;
+  ASSERT_TRUE(
+      coherence_.write_back_ranges({make_object_range(file_id_)}, [this] { ++release_count_; }));
+  for (const bool is_scanning_threads : {true, false}) {
+    fill->is_scanning_threads = is_scanning_threads;
+    cluster_.run_for(3s);
+    for (const Kernel::InodeListCallback& on_done : std::exchange(kernel_.inode_jobs, {})) {
+      on_done({});
+    }
+    EXPECT_EQ(release_count_, is_scanning_threads ? 0 : 1);
+  }
+}
+
 TEST_F(RecallOrder, AHiddenCallerPassesTheFenceOfAMissingInodeWhoseNameHasNoTimeout) {
   look_up_file(kHiddenThreadId);
   recall_missing_file({kStatusPosition});

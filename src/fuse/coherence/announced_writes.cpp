@@ -137,11 +137,12 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
   const bool is_awaited =
       own != announced_writes_.end() && own->second.sequence == request.arrival_sequence;
   if (!is_awaited && std::ranges::any_of(drains_, [&](const Drain& drain) {
-        return drain.contains_inode(inode_id) &&
-               (request.holds_inode_lock
-                    ? drain.phase >= Drain::Phase::kPages ||
-                          (drain.start_sequence < request.arrival_sequence && !may_overtake)
-                    : drain.phase == Drain::Phase::kWriteBacks);
+        const bool follows_drain =
+            request.holds_inode_lock
+                ? drain.phase >= Drain::Phase::kPages ||
+                      (drain.start_sequence < request.arrival_sequence && !may_overtake)
+                : drain.phase == Drain::Phase::kWriteBacks;
+        return drain.contains_inode(inode_id) && (follows_drain || drain.postpones_announcements());
       })) {
     return postpone_request(request, drain_waiters_);
   }

@@ -237,7 +237,10 @@ AttributeReply Coherence::make_setattr_reply(const Request& request,
     }
     if (request.file_id != 0) {
       track_locked_resize(request, inode->reported.size_bytes);
-      locked_resizes_.at(view.inode_id).attributes = inode->reported;
+      Resize& resize = locked_resizes_.at(view.inode_id);
+      resize.attributes = inode->reported;
+      resize.keeps_size =
+          !request.is_truncation && view.is_status_leased && inode->is_size_confirmed;
       if (!view.is_status_leased || request.thread_id == 0) {
         watch_locked_resize(view.inode_id);  // No recall or later request may end it.
       }

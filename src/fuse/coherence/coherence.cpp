@@ -406,6 +406,7 @@ void Coherence::invalidate_inodes(std::vector<InodeId> inode_ids, std::vector<pi
           reply != replies_.end() && reply->second.sequence <= sequence) {
         unlinked_ids_.erase(reply->first);
         replies_.erase(reply);
+        end_applied_setattr(thread_id);
       }
     }
     on_done(std::move(missing_ids));

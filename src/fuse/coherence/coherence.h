@@ -342,10 +342,13 @@ class Coherence final : public client::UpperCache {
     TimePoint probe_time;                                  // Of the next probe_stall.
     bool is_probe_due = false;
     uint32_t restart_count = 0;
+    // The further restarts for announced writes; see admit_page_requests.
+    uint32_t write_restart_count = 0;
     InodeId starved_file_id = 0;  // See wait_for_starved_read.
     TimePoint read_time;          // When that file was last in use.
 
     [[nodiscard]] bool contains_inode(InodeId inode_id) const;
+    [[nodiscard]] bool postpones_announcements() const;
   };
 
   // A fallocate that zeroes a range of a file with mappings.
@@ -365,6 +368,7 @@ class Coherence final : public client::UpperCache {
     std::function<bool()> is_lock_contended;  // Set while the lock is awaited; see pass_inode_lock.
     bool has_lost_session = false;            // Its request may then wait for a lease again.
     std::optional<KernelAttributes> attributes;  // In the reply to a SETATTR.
+    bool keeps_size = false;                     // That reply has the kernel's size, under a lease.
     bool is_misplaced = false;                   // It is an announced append at an outdated size.
     uint64_t probed_sequence = 0;                // `request_sequence` at the last probe.
     uint64_t stored_size_bytes = 0;              // See follow_local_extension.
@@ -680,6 +684,7 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool has_resize(InodeId inode_id) const;
   void end_previous_resizes(const Request& request);
   void end_locked_resize(InodeId inode_id);
+  void end_applied_setattr(pid_t thread_id);
   void watch_locked_resize(InodeId inode_id);
   [[nodiscard]] bool may_progress(InodeId inode_id, const Resize& resize);
   Result<void> follow_resize(Request& request, InodeId inode_id, const Resize& resize);

@@ -30,13 +30,11 @@ bool may_zero_gap(const SystemCall& call) {
   if (position != WritePosition::kOffset) {
     return position != WritePosition::kEndOfFile;
   }
-  std::string wait_function;
-  system::open_thread_file(call.thread_id, "wchan") >> wait_function;
   const uint64_t descriptor = parse_call_registers(call.registers).value().arguments[0];
   const uint64_t flags =
       read_descriptor_field(call.thread_id, descriptor, "flags:").value_or(O_RDWR);
   return call.data_change == DataChange::kAtOffset && (flags & O_ACCMODE) != O_WRONLY &&
-         !wait_function.starts_with("rwsem_down_write");
+         !is_waiting_for_inode_lock(call.thread_id);
 }
 
 }  // namespace
@@ -57,6 +55,7 @@ Result<void> Coherence::follow_killed_write(Request& fill) {
   const uint64_t raise_sequence = state->second.raise_sequence;
   if (std::exchange(fill.scanned_raise_sequence, raise_sequence) != raise_sequence) {
     const auto thread_ids = std::make_shared<std::vector<pid_t>>();
+    fill.is_scanning_threads = true;
     kernel_.run_inspection(
         [thread_ids] {
           *thread_ids = system::list_other_threads();
@@ -64,6 +63,7 @@ Result<void> Coherence::follow_killed_write(Request& fill) {
         },
         [&fill, thread_ids, resume = make_resume_task(fill)] {
           fill.killed_thread_ids = std::move(*thread_ids);
+          fill.is_scanning_threads = false;
           resume();
         });
     return tl::unexpected(Error{kPostponed});

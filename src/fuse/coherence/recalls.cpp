@@ -23,6 +23,7 @@ constexpr Duration kProbeInterval = std::chrono::seconds(1);
 // its buffer, whose page fault on another mount may need the recalled lease.
 constexpr Duration kForeignWaitTimeout = std::chrono::seconds(2);
 constexpr uint32_t kMaxDrainRestartCount = 4;
+constexpr uint32_t kMaxWriteRestartCount = 8;
 // A review visits every file of every drain, so from this file count on, events share reviews.
 constexpr size_t kMinSharedReviewFileCount = 128;
 // After a fill has missed this many leases, the next recall waits for its read. It does so for at
@@ -37,6 +38,12 @@ bool Coherence::Drain::contains_inode(InodeId inode_id) const {
   const KeyRange attributes = make_attribute_range(inode_id);
   return std::ranges::any_of(ranges,
                              [&](const KeyRange& range) { return range.overlaps(attributes); });
+}
+
+// This ends a series of restarts. If a postponed unknown call holds the lock of its inode, each
+// wait of the drain for that lock lasts until its probe.
+bool Coherence::Drain::postpones_announcements() const {
+  return write_restart_count >= kMaxWriteRestartCount;
 }
 
 bool Coherence::write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) {
@@ -142,8 +149,15 @@ bool Coherence::wait_for_starved_read(Drain& drain, bool is_size_stable) {
   if (!is_size_stable ||
       has_held_request(drain.starved_file_id,
                        is_mappable ? &Request::waits_for_client : &Request::is_loading) ||
+      has_held_request(drain.starved_file_id, &Request::is_scanning_threads) ||
       has_activity(drain, &Activity::is_refreshing)) {
     drain.read_time = time;
+  }
+  // Each extension makes a fill repeat its scan, which waits for no request and has no time limit.
+  if (has_held_request(drain.starved_file_id, [](const Request& fill) {
+        return fill.is_scanning_threads && fill.missed_lease_count == kMaxMissedLeaseCount;
+      })) {
+    return true;
   }
   return drain.starved_file_id != 0 && time < std::min(drain.read_time + kReadIdleTimeout,
                                                        drain.start_time + kStarvedReadTimeout);
@@ -244,12 +258,19 @@ bool Coherence::admit_page_requests(Drain& drain, InodeId inode_id) {
         has_held_request(inode_id, [&](const Request& fill) {
           return fill.kind == RequestKind::kPageFill && fill.range.end > resize->second.size_bytes;
         });
-    if (drain.restart_count >= (blocks_truncation ? 2 : 1) * kMaxDrainRestartCount) {
+    // So would one on which an announced write sleeps. It returns or stalls in the first phase.
+    const auto write = announced_writes_.find(inode_id);
+    const bool blocks_write = write != announced_writes_.end() && !write->second.is_applied &&
+                              write->second.stall_sequence == 0;
+    if (drain.restart_count < (blocks_truncation ? 2 : 1) * kMaxDrainRestartCount) {
+      ++drain.restart_count;
+    } else if (blocks_write) {
+      ++drain.write_restart_count;
+    } else {
       PROBE("fuse.drain_restart_refused");
       return false;
     }
     PROBE("fuse.drain_restarted");
-    ++drain.restart_count;
     drain.phase = Drain::Phase::kResizes;
     drain.start_sequence = last_sequence_;
   }

@@ -91,6 +91,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   PunchSleep punch_sleep;
   uint64_t scanned_raise_sequence = 0;
   std::vector<pid_t> killed_thread_ids;  // After that raise_size; see follow_killed_write.
+  bool is_scanning_threads = false;      // The search for those is running.
   std::map<pid_t, std::optional<SystemCall>> inspected_calls;  // See Coherence::inspect_thread.
   std::function<void()> close_path;   // Set if the daemon has opened the inode for this request.
   bool is_held = false;               // It was not answered in its first attempt.

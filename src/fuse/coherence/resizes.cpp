@@ -19,7 +19,6 @@
 #include "fuse/process/call_registers.h"
 #include "fuse/process/thread_status.h"
 #include "fuse/transport/thread_state.h"
-#include "system/thread_files.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -151,6 +150,20 @@ void Coherence::end_locked_resize(InodeId inode_id) {
   schedule_drain_review();
 }
 
+// The thread has applied its last reply. A SETATTR that has left the kernel's size unchanged uses
+// no page, so it ends although the next holder of the inode's lock may hide its return.
+void Coherence::end_applied_setattr(pid_t thread_id) {
+  const auto entry = resized_file_ids_.find(thread_id);
+  if (entry == resized_file_ids_.end()) {
+    return;
+  }
+  const InodeId inode_id = entry->second;
+  const Resize& resize = locked_resizes_.at(inode_id);
+  if (resize.keeps_size && !resize.has_lost_session && !has_outdated_resize(inode_id)) {
+    end_locked_resize(inode_id);
+  }
+}
+
 // Ends the locked resize of the file, if it has one, once its call has released the inode's lock.
 void Coherence::watch_locked_resize(InodeId inode_id) {
   watch_announced_write(inode_id);
@@ -256,15 +269,13 @@ Result<void> Coherence::follow_page_truncation(Request& fill, const Resize& resi
   if (resize.thread_id != 0 && !kernel_.is_own_thread(resize.thread_id)) {
     ASSIGN_OR_RETURN(const SystemCall call, inspect_thread(fill, resize.thread_id));
     const std::optional<ThreadStatus> status = read_thread_status(resize.thread_id);
-    std::string wait_function;
-    system::open_thread_file(resize.thread_id, "wchan") >> wait_function;
     // An asynchronous or spliced call counts as a read, but may be the stalled write itself.
     const CallRegisters registers = parse_call_registers(call.registers).value_or(CallRegisters{});
     const bool may_write = call.is_write || registers.number == SYS_io_uring_enter;
     const bool is_in_later_call =
         (call.is_read && !may_write) ||
         (registers.number < 0 && !registers.is_worker) ||  // A page fault.
-        wait_function.starts_with("rwsem_down_write");
+        is_waiting_for_inode_lock(resize.thread_id);
     if (!status || (!status->is_runnable && !status->is_uninterruptible) || is_in_later_call ||
         (resize.kind == RequestKind::kMutation && (call.is_write || call.is_read))) {
       PROBE("fuse.stalled_resize_has_returned");

@@ -3,10 +3,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <iterator>
 #include <sstream>
 #include <string>
+#include <string_view>
 
 #include "system/thread_files.h"
 
@@ -20,6 +22,12 @@ constexpr uint64_t kNonFatalSignalMask = get_signal_bit(SIGCHLD) | get_signal_bi
                                          get_signal_bit(SIGSTOP) | get_signal_bit(SIGTSTP) |
                                          get_signal_bit(SIGTTIN) | get_signal_bit(SIGTTOU) |
                                          get_signal_bit(SIGURG) | get_signal_bit(SIGWINCH);
+
+// Some kernels show the caller of rwsem_down_write in wchan. None of these callers runs inside a
+// SETATTR, write or fallocate of FUSE.
+constexpr auto kInodeLockWaitFunctions = std::to_array<std::string_view>(
+    {"rwsem_down_write", "chmod_common", "chown_common", "do_truncate", "fuse_file_llseek",
+     "fuse_flush", "fuse_fsync", "vfs_removexattr", "vfs_set_acl", "vfs_setxattr", "vfs_utimes"});
 
 uint64_t read_mask(std::istream& stream) {
   uint64_t mask = 0;
@@ -147,6 +155,14 @@ bool is_exiting_by_signal(pid_t thread_id) {
   }
   uint32_t flags = 0;
   return fields >> flags && (flags & kSignaledFlag) != 0;
+}
+
+bool is_waiting_for_inode_lock(pid_t thread_id) {
+  std::string function_name;
+  system::open_thread_file(thread_id, "wchan") >> function_name;
+  return std::ranges::any_of(kInodeLockWaitFunctions, [&](std::string_view prefix) {
+    return function_name.starts_with(prefix);
+  });
 }
 
 }  // namespace epochfs::fuse

@@ -39,6 +39,8 @@ struct ThreadStatus {
 // False once the thread is exiting. Takes no lock of the thread.
 [[nodiscard]] bool has_address_space(pid_t thread_id);
 [[nodiscard]] bool is_exiting_by_signal(pid_t thread_id);
+// False if the thread cannot be traced, or if its wait function also sleeps for other reasons.
+[[nodiscard]] bool is_waiting_for_inode_lock(pid_t thread_id);
 
 // The ids on whose objects the capabilities of a thread have an effect.
 struct UserNamespace {

@@ -4,7 +4,7 @@ Trigger: no fault, a root daemon, traceable callers. Two processes write single 
 of a file with io_uring, through O_RDWR. Their kernel workers were started while they polled for a
 completion in user mode. A third process stores to the last of those bytes through a mapping.
 Another mount appends records of 24 bytes and calls fsync after each.
-Expected: the file contains each saved record. The failed page faults of bug 702 are tolerated.
+Expected: the file contains each saved record. Failed page faults are tolerated.
 Control: the workers are started within io_uring_enter.
 """
 

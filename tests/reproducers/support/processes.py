@@ -4,6 +4,7 @@ import contextlib
 import json
 import subprocess
 import tempfile
+import threading
 import time
 from pathlib import Path
 
@@ -94,3 +95,11 @@ def create_pids_cgroup():
     root_path = Path("/sys/fs/cgroup")
     parent_path = root_path / "pids" if (root_path / "pids").is_dir() else root_path
     return Path(tempfile.mkdtemp(prefix="epochfs-", dir=parent_path))
+
+
+def run_idle_threads(thread_count):
+    """Makes each scan of /proc slower. Never returns."""
+    event = threading.Event()
+    for _ in range(thread_count):
+        threading.Thread(target=event.wait).start()
+    event.wait()
