@@ -132,35 +132,6 @@ TEST_F(Restore, ClientFailsAlthoughRestoredShardHasPassedItsTermAndIndex) {
   expect_failure(writer);
 }
 
-TEST_F(Restore, OnlyAnAdministratorDiscardsTheEdgeLogsOfALaterState) {
-  constexpr uint64_t kContentBytes = 64 * kKiB;
-  TestClient& known_writer = add_writer(cluster_, "/d", {.client = {.home_shard_id = 0}});
-  copy_servers();
-  TestClient& unknown_writer = add_writer(cluster_, "/e", {.client = {.home_shard_id = 0}});
-  write_file(known_writer, "/d/lost");
-  std::vector<SessionId> session_ids;
-  for (const auto& [writer, path] : {std::pair(&known_writer, "/d/a"), {&unknown_writer, "/e/a"}}) {
-    session_ids.push_back(writer->get_status().session_id);
-    ASSERT_OK(writer->create_file(path, make_content(kContentBytes)));
-    ASSERT_OK(writer->save_mutations());
-    writer->crash_client();
-  }
-  restore_servers();
-  cluster_.run_for(150s);
-
-  uint64_t expected_bytes = 2 * kContentBytes;
-  for (const SessionId session_id : session_ids) {
-    EXPECT_GE(cluster_.get_edge(0, 0).get_edge_node().get_stored_bytes(), expected_bytes);
-    proto::Message request;
-    request.mutable_eviction_request()->set_session_id(session_id);
-    request.mutable_eviction_request()->set_discard(true);
-    ASSERT_OK(cluster_.send_request(kRootShardId, request));
-    cluster_.run_for(5s);
-    EXPECT_LT(cluster_.get_edge(0, 0).get_edge_node().get_stored_bytes(), expected_bytes);
-    expected_bytes -= kContentBytes;
-  }
-}
-
 TEST_F(Restore, NewSessionsDoNotInheritEdgeLogsOfLostSessions) {
   add_writer(cluster_, "/d", {.client = {.home_shard_id = 0}});
   copy_servers();

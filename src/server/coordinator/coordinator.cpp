@@ -268,7 +268,7 @@ Result<void> Coordinator::handle_eviction_request(const proto::EvictionRequest& 
   const auto element = sessions_.find(request.session_id());
   if (element == sessions_.end()) {
     if (const auto state =
-            request.discard() ? discard_ended_session(request.session_id()) : std::nullopt) {
+            request.discard() ? finalize_discard(request.session_id()) : std::nullopt) {
       send_reply_after_commit(context_, requester, make_state_reply(*state));
       return {};
     }
@@ -286,7 +286,6 @@ Result<void> Coordinator::handle_eviction_request(const proto::EvictionRequest& 
                       request.session_id());
   } else if (request.discard()) {
     send_reply_after_commit(context_, requester, make_state_reply(record.state()));
-    edge_discarder_.force_discard(request.session_id(), record.credential().credential_id());
     session.release_edge_logs();
   } else {
     const uint64_t query_id = ++last_query_id_;
@@ -359,7 +358,7 @@ void Coordinator::replace_session_with_outcome(SessionId session_id) {
   erase_old_outcomes();
 }
 
-std::optional<proto::OutcomeRecord> Coordinator::finalize_discard(SessionId session_id) {
+std::optional<proto::SessionState> Coordinator::finalize_discard(SessionId session_id) {
   const std::string key = encode_record_key(RecordPrefix::kOutcome, {session_id});
   auto outcome = load_message_record<proto::OutcomeRecord>(context_.get_records(), key);
   if (!outcome || outcome->is_discard_final()) {
@@ -367,21 +366,7 @@ std::optional<proto::OutcomeRecord> Coordinator::finalize_discard(SessionId sess
   }
   outcome->set_is_discard_final(true);
   context_.get_records().put_record(key, serialize_message(*outcome));
-  return outcome;
-}
-
-std::optional<proto::SessionState> Coordinator::discard_ended_session(SessionId session_id) {
-  const bool had_spared_logs = edge_discarder_.discard_spared_logs(session_id);
-  if (const std::optional<proto::OutcomeRecord> outcome = finalize_discard(session_id)) {
-    edge_discarder_.force_discard(session_id, outcome->credential_id());
-    return outcome->state();
-  }
-  if (!had_spared_logs) {
-    return std::nullopt;
-  }
-  proto::SessionState state;
-  state.set_session_id(session_id);
-  return state;
+  return outcome->state();
 }
 
 void Coordinator::erase_old_outcomes() {

@@ -58,9 +58,7 @@ class Coordinator {
   void replace_session_with_outcome(SessionId session_id);
   // Lets the next listing of each edge discard the session's log. Returns nothing unless the
   // session has an outcome whose discard was not final.
-  std::optional<proto::OutcomeRecord> finalize_discard(SessionId session_id);
-  // For an administrator. Returns nothing if no edge is known to keep a log of the session.
-  std::optional<proto::SessionState> discard_ended_session(SessionId session_id);
+  std::optional<proto::SessionState> finalize_discard(SessionId session_id);
   void erase_old_outcomes();
 
   LeaderContext& context_;

@@ -42,32 +42,6 @@ void EdgeDiscarder::discard_logs(const proto::SessionRecord& session) {
   }
 }
 
-void EdgeDiscarder::force_discard(SessionId session_id, uint64_t credential_id) {
-  for (const std::string& address : list_all_edge_addresses(context_.get_cluster_map())) {
-    store_discard(address, session_id, credential_id, /*is_final=*/true, /*is_forced=*/true);
-  }
-  context_.run_after_commit([this] { resume_discards(); });
-}
-
-bool EdgeDiscarder::discard_spared_logs(SessionId session_id) {
-  bool is_found = false;
-  for (auto& [address, logs] : spared_logs_) {
-    if (const auto log = logs.lower_bound({session_id, 0});
-        log != logs.end() && log->first == session_id) {
-      force_discard(session_id, log->second);
-      logs.erase(log);
-      is_found = true;
-    }
-  }
-  return is_found;
-}
-
-bool EdgeDiscarder::has_forced_discard(const std::string& address, SessionId session_id) const {
-  const auto discard = load_message_record<proto::EdgeDiscardRequest>(
-      context_.get_records(), make_discard_key(address, session_id));
-  return discard && discard->is_forced();
-}
-
 std::vector<proto::EdgeDiscardRequest> EdgeDiscarder::load_discards(
     const std::string& address) const {
   std::vector<proto::EdgeDiscardRequest> requests;
@@ -81,15 +55,11 @@ std::vector<proto::EdgeDiscardRequest> EdgeDiscarder::load_discards(
 }
 
 void EdgeDiscarder::store_discard(const std::string& address, SessionId session_id,
-                                  uint64_t credential_id, bool is_final, bool is_forced) {
-  if (!is_forced && has_forced_discard(address, session_id)) {
-    return;
-  }
+                                  uint64_t credential_id, bool is_final) {
   proto::EdgeDiscardRequest request;
   request.set_session_id(session_id);
   request.set_credential_id(credential_id);
   request.set_is_final(is_final);
-  request.set_is_forced(is_forced);
   context_.get_records().put_record(make_discard_key(address, session_id),
                                     serialize_message(request));
 }
@@ -121,31 +91,21 @@ void EdgeDiscarder::list_logs(const std::string& address) {
 void EdgeDiscarder::send_discards(const std::string& address,
                                   const proto::EdgeRecoverReply& listing) {
   storage::RecordStore& records = context_.get_records();
-  const auto previously_spared_logs = std::exchange(spared_logs_[address], {});
   for (const proto::EdgeLogSummary& log : listing.logs()) {
     const auto outcome = load_message_record<proto::OutcomeRecord>(
         records, encode_record_key(RecordPrefix::kOutcome, {log.session_id()}));
-    if ((outcome && outcome->credential_id() != log.credential_id()) ||
-        has_forced_discard(address, log.session_id()) ||
-        load_message_record<proto::SessionRecord>(
-            records, encode_record_key(RecordPrefix::kSession, {log.session_id()}))) {
+    if (!outcome || outcome->credential_id() != log.credential_id()) {
       continue;
     }
-    if (log.has_history_position() && !contains_history_position(records, log.history_position())) {
-      spared_logs_[address].emplace(log.session_id(), log.credential_id());
-      if (!previously_spared_logs.contains({log.session_id(), log.credential_id()})) {
-        spdlog::warn(
-            "keeping the log of session_id={0} at address={1}: its client has used a later state "
-            "of this shard. Unless these servers are a copy whose original is in use, "
-            "`epochfs admin discard --session {0}` frees that space",
-            log.session_id(), address);
-      }
-      if (const std::string key = make_discard_key(address, log.session_id());
-          load_message_record<proto::EdgeDiscardRequest>(records, key)) {
-        records.erase_record(key);
-      }
-    } else if (outcome) {
+    if (!log.has_history_position() || contains_history_position(records, log.history_position())) {
       store_discard(address, log.session_id(), log.credential_id(), outcome->is_discard_final());
+    } else if (const std::string key = make_discard_key(address, log.session_id());
+               load_message_record<proto::EdgeDiscardRequest>(records, key)) {
+      spdlog::warn(
+          "keeping the log of session_id={} at address={}: its client has used a later state of "
+          "this shard",
+          log.session_id(), address);
+      records.erase_record(key);
     }
   }
   const std::vector<proto::EdgeDiscardRequest> discards = load_discards(address);
@@ -163,9 +123,7 @@ void EdgeDiscarder::send_discards(const std::string& address,
   links_.at(address).send_request(
       std::move(messages), [this, address, discards](const proto::EdgeRecoverReply&) {
         for (const proto::EdgeDiscardRequest& discard : discards) {
-          if (discard.is_forced() || !has_forced_discard(address, discard.session_id())) {
-            context_.get_records().erase_record(make_discard_key(address, discard.session_id()));
-          }
+          context_.get_records().erase_record(make_discard_key(address, discard.session_id()));
         }
         continue_discards(address);
       });

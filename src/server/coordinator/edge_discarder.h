@@ -1,9 +1,7 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "proto/coordinator_records.pb.h"
@@ -17,7 +15,7 @@ namespace epochfs::server {
 //
 // Each round first lists the edge's logs. That finds those which a restored edge has regained. It
 // also spares a log whose client has used a later state of the shard: this shard is then a restored
-// copy, and the session may continue on the original. Only an administrator discards such a log.
+// copy, and the session may continue on the original.
 class EdgeDiscarder {
  public:
   EdgeDiscarder(ShardContext& context, const RevocationSet& revocations)
@@ -30,21 +28,14 @@ class EdgeDiscarder {
   void resume_discards();
   // The end of `session` must be committed.
   void discard_logs(const proto::SessionRecord& session);
-  // Discards the log of an ended session on every edge, whatever state its client has used.
-  void force_discard(SessionId session_id, uint64_t credential_id);
-  // Calls force_discard for the session's logs that the latest listings have spared, as for a
-  // session that began after the backup. Returns whether there were any.
-  bool discard_spared_logs(SessionId session_id);
 
  private:
   static constexpr Duration kListingInterval = std::chrono::minutes(1);
 
   [[nodiscard]] std::vector<proto::EdgeDiscardRequest> load_discards(
       const std::string& address) const;
-  [[nodiscard]] bool has_forced_discard(const std::string& address, SessionId session_id) const;
-  // Only a forced discard replaces a forced one.
   void store_discard(const std::string& address, SessionId session_id, uint64_t credential_id,
-                     bool is_final, bool is_forced = false);
+                     bool is_final);
   // Starts a round if the edge has stored discards, and otherwise closes its link.
   void continue_discards(const std::string& address);
   void list_logs_of_all_edges();
@@ -54,8 +45,6 @@ class EdgeDiscarder {
   ShardContext& context_;
   const RevocationSet& revocations_;
   std::map<std::string, EdgeLink> links_;  // By address. Only during a round.
-  // Session and credential ids, by address.
-  std::map<std::string, std::set<std::pair<SessionId, uint64_t>>> spared_logs_;
   Timer listing_timer_{context_.get_runtime()};
 };
 
