@@ -3,10 +3,12 @@
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <google/protobuf/util/message_differencer.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <utility>
+#include <vector>
 
 #include "admin/change_path_resolver.h"
 #include "model/block_set.h"
@@ -97,12 +99,38 @@ json describe_access(const proto::Access& access) {
   if (access.type() == proto::FILE_TYPE_SYMLINK) {
     description["symlink_target"] = absl::CEscape(access.symlink_target());
   }
+  if (access.type() == proto::FILE_TYPE_CHARACTER_DEVICE ||
+      access.type() == proto::FILE_TYPE_BLOCK_DEVICE) {
+    description["device_major"] = major(access.device_number());
+    description["device_minor"] = minor(access.device_number());
+  }
   for (const proto::ExtendedAttribute& attribute : access.extended_attributes()) {
     description["extended_attributes"][absl::CEscape(attribute.name())] =
         absl::CEscape(attribute.value());
   }
   return description;
 }
+
+// Writes each range at its offset, or if `is_packed`, directly after the previous range.
+struct ContentWriter {
+  Result<void> write_range(uint64_t offset, std::string_view data) {
+    RETURN_IF_ERROR(file.write_range(is_packed ? written_bytes : offset, data));
+    written_bytes += data.size();
+    written_ranges.emplace_back(offset, data.size());
+    return {};
+  }
+
+  Result<void> erase_content() {
+    written_bytes = 0;
+    written_ranges.clear();
+    return file.truncate_to(0);
+  }
+
+  storage::File file;
+  bool is_packed = false;
+  uint64_t written_bytes = 0;
+  std::vector<std::pair<uint64_t, uint64_t>> written_ranges;  // As offset and length.
+};
 
 class ChangeExporter {
  public:
@@ -144,23 +172,35 @@ class ChangeExporter {
   Result<void> export_content(const proto::ObjectChange& change, const fs::path& path,
                               json& description) {
     const fs::path temporary_path = directory_ / "content.tmp";
-    ASSIGN_OR_RETURN(const storage::File file,
+    ASSIGN_OR_RETURN(storage::File file,
                      storage::File::open_path(temporary_path, O_WRONLY | O_CREAT | O_EXCL));
-    ASSIGN_OR_RETURN(const bool is_complete, copy_base_content(change, file));
-    if (!is_complete) {
-      RETURN_IF_ERROR(file.truncate_to(0));
+    const uint64_t size_bytes = change.status().size_bytes();
+    const Result<void> resize_result = file.truncate_to(size_bytes);
+    if (!resize_result && resize_result.error().code != std::errc::file_too_large) {
+      return tl::unexpected(resize_result.error());
+    }
+    ContentWriter writer{.file = std::move(file), .is_packed = !resize_result};
+    ASSIGN_OR_RETURN(const bool has_base_content, copy_base_content(change, writer));
+    if (!has_base_content) {
+      RETURN_IF_ERROR(writer.erase_content());
       description["erased_ranges"] = list_erased_ranges(change);
+    } else if (writer.is_packed) {
+      description["erased_ranges"].push_back({0, size_bytes});
     }
     for (const proto::DataWrite& write : change.writes()) {
-      RETURN_IF_ERROR(file.write_range(write.offset(), write.data()));
-      if (!is_complete) {
-        description["written_ranges"].push_back({write.offset(), write.data().size()});
-      }
+      RETURN_IF_ERROR(writer.write_range(write.offset(), write.data()));
     }
-    RETURN_IF_ERROR(file.truncate_to(change.status().size_bytes()));
+    if (!writer.is_packed) {
+      RETURN_IF_ERROR(writer.file.truncate_to(size_bytes));
+    }
+    const bool is_complete = has_base_content && !writer.is_packed;
+    if (!is_complete && !writer.written_ranges.empty()) {
+      description["written_ranges"] = writer.written_ranges;
+    }
     ++(is_complete ? summary_.complete_file_count : summary_.partial_file_count);
 
-    const fs::path tree = is_complete ? "files" : "partial";
+    const char* const incomplete_tree = writer.is_packed ? "packed" : "partial";
+    const fs::path tree = is_complete ? "files" : incomplete_tree;
     // The path may be too long, or be taken by an object that had this name at another time.
     for (const fs::path& target :
          {tree / path, tree / fmt::format("inode-{}", change.inode_id())}) {
@@ -175,8 +215,8 @@ class ChangeExporter {
     return make_system_error(fmt::format("cannot export path={:?}", path.string()));
   }
 
-  // Returns false if the committed content cannot be read. An error concerns `file`.
-  Result<bool> copy_base_content(const proto::ObjectChange& change, const storage::File& file) {
+  // Returns false if the committed content cannot be read. An error concerns `writer`.
+  Result<bool> copy_base_content(const proto::ObjectChange& change, ContentWriter& writer) {
     uint64_t base_bytes = change.has_expected_version() ? change.status().size_bytes() : 0;
     if (change.has_truncation_offset()) {
       base_bytes = std::min(base_bytes, change.truncation_offset());
@@ -192,7 +232,7 @@ class ChangeExporter {
         return false;
       }
       if (chunk.data.find_first_not_of('\0') != std::string::npos) {
-        RETURN_IF_ERROR(file.write_range(chunk.offset, chunk.data));
+        RETURN_IF_ERROR(writer.write_range(chunk.offset, chunk.data));
       }
       offset = chunk.offset + chunk.data.size();
     }

@@ -104,7 +104,9 @@ Result<void> write_node_bundles(const fs::path& directory, const fs::path& confi
   std::vector<net::NodeCredentialFile> credentials = {
       {"admin", proto::ROLE_CLIENT, directory / "admin.pem"}};
   for (const NodeBundle& bundle : bundles) {
-    RETURN_IF_ERROR(remove_files_of_other_address(directory / bundle.name, bundle.address));
+    if (bundle.is_added) {
+      RETURN_IF_ERROR(remove_files_of_other_address(directory / bundle.name, bundle.address));
+    }
     credentials.push_back({bundle.name, bundle.role, directory / bundle.name / "credential.pem"});
     remove_revoked_credential(directory / "authority", credentials.back().path);
   }
@@ -123,6 +125,9 @@ Result<void> write_node_bundles(const fs::path& directory, const fs::path& confi
         fmt::print(stderr, "epochfs: warning: the existing file {:?} lacks {:?}\n",
                    (path / "options").string(), bundle.arguments);
       }
+    } else if (fs::exists(path / "address")) {
+      // A new address in the cluster file belongs to the same server.
+      RETURN_IF_ERROR(replace_file(path / "address", bundle.address + '\n'));
     }
     fmt::print("Copy {}/ to /etc/epochfs/{}/ on {}\n", path.string(),
                bundle.role == proto::ROLE_SERVER ? "server" : "edge",

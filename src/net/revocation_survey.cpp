@@ -1,5 +1,8 @@
 #include "net/revocation_survey.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <algorithm>
 #include <future>
 #include <map>
@@ -7,6 +10,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/file_descriptor.h"
 #include "net/revocation_registry.h"
 #include "runtime/revocation_set.h"
 
@@ -70,6 +74,11 @@ Result<void> open_local_revocations(const std::filesystem::path& credential_path
 
 Result<void> store_local_revocations(const std::filesystem::path& credential_path,
                                      const CredentialIds& credential_ids) {
+  // Serializes concurrent commands. Each replaces the list's file, so that cannot hold the lock.
+  const FileDescriptor lock(::open(credential_path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!lock.is_valid() || ::flock(lock.get(), LOCK_EX) != 0) {
+    return make_system_error(fmt::format("cannot lock path={:?}", credential_path.string()));
+  }
   RevocationRegistry registry;
   RETURN_IF_ERROR(open_local_revocations(credential_path, registry));
   proto::CredentialRevocations revocations;

@@ -280,6 +280,29 @@ TEST_F(Restore, ACopyDoesNotDiscardTheEdgeLogOfASessionThatUsedALaterState) {
   EXPECT_EQ(cluster_.add_client().read_file("/d/saved"), "content");
 }
 
+TEST_F(Restore, AdminDiscardOnACopyKeepsTheEdgeLogOfASessionThatUsedALaterState) {
+  TestClient& writer = add_writer(cluster_, "/d", {.client = {.home_shard_id = 0}});
+  copy_servers();
+  write_file(writer, "/d/committed");
+  ASSERT_OK(writer.create_file("/d/saved", "content"));
+  ASSERT_OK(writer.save_mutations());
+  proto::Message request;
+  request.mutable_eviction_request()->set_session_id(writer.get_status().session_id);
+  request.mutable_eviction_request()->set_discard(true);
+  writer.crash_client();
+  const auto backup = copies_;
+  copy_servers();
+  const auto original = std::exchange(copies_, backup);
+
+  restore_servers();
+  cluster_.run_for(150s);
+  ASSERT_OK(cluster_.send_request(kRootShardId, request));
+  cluster_.run_for(150s);
+  copies_ = original;
+  restore_servers();
+  EXPECT_EQ(cluster_.add_client().read_file("/d/saved"), "content");
+}
+
 TEST_F(Restore, RecoveryIgnoresEpochsThatFollowAnUndoneChange) {
   TestClient& writer = add_writer(cluster_, "/d");
   write_file(writer, "/d/public");
