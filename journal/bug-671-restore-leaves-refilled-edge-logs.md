@@ -1,6 +1,6 @@
 # Bug 671: after a restore, the edges keep epochs that `admin discard` cannot free
 
-Status: fixed.
+Status: open.
 
 Found by an independent tester (a model).
 
@@ -10,23 +10,25 @@ A mount ran through the restore, and sent its backlog to the emptied edge again.
 
 ## Cause
 
-A shard never discarded a log whose client had used a later state of that shard. That rule keeps a copy of a backup from
-discarding the original's saved epochs. For a session that began after the backup, `admin discard` failed.
+A shard never discards a log whose client has used a later state of that shard.
 
 ## Fix
 
-`admin discard` stores a discard with `is_forced` for every edge, to which the rule does not apply. No request of a client sets that
-field. A leader remembers the logs that its latest listings have spared, and logs the command for each. So the command also
-works for a session that the backup lacks, once the leader has listed its log, which takes up to a minute.
+None remains. That rule keeps a copy of a backup from discarding the original's saved epochs. A final discard must not override it,
+because any request of the session's client also makes the discard final.
+To avoid the bug, unmount the mounts before the edges start.
 
-The discard cannot be automatic, because no server or mount can tell a restore from a copy whose original is in use.
+## Failed attempts
+
+`admin discard` stored a forced discard, to which that rule did not apply. It freed the space, but on a copy of a backup it erased
+the saved epochs of a session of the original, so it was reverted. An edge cannot refuse only that case: once the client has died, it
+has the same log and gets the same requests after a restore as from a copy whose original is stopped or unreachable.
 
 ## Tests
 
-`tests/reproducers/operator/restore_leaves_refilled_edge_logs.py` failed without the fix, and passed 8 of 8 runs with it.
-`Restore.OnlyAnAdministratorDiscardsTheEdgeLogsOfALaterState` also covers a session that the backup lacks, and fails without `is_forced`.
+`tests/reproducers/operator/restore_leaves_refilled_edge_logs.py` is an expected failure.
+`Restore.AdminDiscardOnACopyKeepsTheEdgeLogOfASessionThatUsedALaterState` checks that the original keeps its epochs.
 
 ## Cost
 
-On a copy that reaches the original's edges, `admin discard` now also erases the log of a session that has continued on the original.
-The manual already forbade the command on a copy.
+Each such mount's backlog occupies the edges until they are emptied again.
