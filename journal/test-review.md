@@ -121,11 +121,17 @@ By a reviewer (a model) who wrote none of the changes in this table.
 | 46dc016c | The script of bug 582 is an expected failure again | The script is unchanged. Its fix was undone, because it returned zeros. |
 | 2d9b6808 | A refresh in the kernel model also returns the link count | As strict. It mirrors `decode_status`, and no check has changed. |
 | 4da4ad79 | `warmup_fails_on_bind_mounted_file.py` uses a disk again | As strict as before 29bc5044. |
+| be1a5b2c | `add_restricted_client` takes a site | As strict. Its earlier callers keep the first site. |
+| a1ec0d30 | The description of `io_uring_write_zeroes_saved_append.py` | Its code is unchanged. |
 
 Such a hang of the script of bug 351 occurred in 5 of 15 runs. Four were inspected, and none had a slow `rename`. The
 lookup that should be unrelated waited in the root, behind it an invalidation waited for a directory's lock, and the callers
 continued once the cut was healed. That matches [bug 109](bug-109-blocked-lookup-blocks-siblings.md). The script now opens that lookup's parent
 before the cut. Of 24 runs none hung, and 11 showed bug 351.
+
+At 2e7b8d70, at load averages above 100 on 32 cores, `io_uring_write_zeroes_saved_append.py` took 22 to 150 s, and exceeded its
+timeout of 120 s in 1 of 12 runs. That run was not traced. In others, single appends took up to 3.4 s. With the fix of
+[bug 702](bug-702-unknown-writers-fail-fills.md), 12 runs took 23 to 42 s. The timeout is unchanged.
 
 ## Tests that had never been seen to fail
 
