@@ -36,16 +36,20 @@ bool has_other_acl_or_owner(const KernelInode& inode, const proto::Access& acces
                                inode.reported.group_id != access.group_id());
 }
 
+uint32_t get_lost_access_mask(const KernelAttributes& previous,
+                              const KernelAttributes& attributes) {
+  const bool has_same_owner =
+      attributes.user_id == previous.user_id && attributes.group_id == previous.group_id;
+  const uint32_t lost_bits = previous.mode & (has_same_owner ? ~attributes.mode : ACCESSPERMS);
+  return (lost_bits | lost_bits >> 3U | lost_bits >> 6U) & S_IRWXO;
+}
+
 void compare_permissions(KernelInode& inode, const KernelAttributes& attributes) {
   if (inode.are_permissions_confirmed) {
     inode.lost_access_mask = 0;
   }
-  const KernelAttributes& previous = inode.reported;
-  const bool has_same_owner =
-      attributes.user_id == previous.user_id && attributes.group_id == previous.group_id;
-  const uint32_t lost_bits = previous.mode & (has_same_owner ? ~attributes.mode : ACCESSPERMS);
-  inode.lost_access_mask |= (lost_bits | lost_bits >> 3U | lost_bits >> 6U) & S_IRWXO;
-  inode.are_permissions_confirmed &= attributes.has_same_permissions(previous);
+  inode.lost_access_mask |= get_lost_access_mask(inode.reported, attributes);
+  inode.are_permissions_confirmed &= attributes.has_same_permissions(inode.reported);
 }
 
 }  // namespace
@@ -217,6 +221,8 @@ Result<client::InodeView> Coherence::set_attributes(Request& request, client::Op
     if (!inode->are_permissions_confirmed || !inode->reported.has_same_permissions(attributes)) {
       inode->access_sequence = last_sequence_;
     }
+    request.changed_attributes_id = inode_id;
+    request.lost_access_mask = get_lost_access_mask(inode->reported, attributes);
     inode->reported = attributes;  // The kernel never ignores this reply.
     inode->min_size_bytes = std::min(inode->min_size_bytes, inode->reported.size_bytes);
     if (request.is_truncation && inode->open_count != 0) {

@@ -102,6 +102,8 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   std::optional<DataChange> data_change;  // Of the call that this GETXATTR announces.
   std::vector<InodeId> changed_ids;       // It changes their owners or paths.
   bool has_watchers = false;              // Other clients must get that change before the reply.
+  InodeId changed_attributes_id = 0;      // The inode whose attributes or xattrs it has changed.
+  uint32_t lost_access_mask = 0;  // The access bits that this SETATTR may take from any user.
   bool has_followed_move = false;
   std::optional<Revalidation> revalidation;  // Set by the first attempt of a LOOKUP.
   bool is_held_own_request = false;

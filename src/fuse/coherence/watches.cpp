@@ -188,8 +188,20 @@ void Coherence::start_watcher_wait(Request& request, const NamesByDirectory& cha
 
 // The kernel gets an error, so it lacks the change like that of a watcher.
 void Coherence::record_cancelled_change(const Request& request) {
-  post_task([this, inode_ids = request.changed_ids, file_id = request.file_id,
+  const InodeId attributes_id = request.changed_attributes_id;
+  // Precedes the reply, because a call that waits for the lock of the inode runs right after it.
+  if (KernelInode* inode = attributes_id == 0 ? nullptr : inodes_.find_inode(attributes_id)) {
+    inode->are_permissions_confirmed = false;
+    inode->lost_access_mask |= request.lost_access_mask;
+    inode->access_sequence = last_sequence_;
+    invalidate_attributes(attributes_id);
+  }
+  post_task([this, attributes_id, inode_ids = request.changed_ids,
+             file_id = attributes_id != 0 ? attributes_id : request.file_id,
              has_watchers = request.has_watchers] {
+    if (attributes_id != 0) {
+      start_invalidation({make_key_range(attributes_id, kAccessPosition)}, [] {});
+    }
     if (has_watchers) {
       client_->run_operation([inode_ids](client::Operation& operation) {
         std::ignore = operation.update_watchers(inode_ids);

@@ -68,6 +68,7 @@ struct DataWriter {
       RETURN_IF_ERROR(write_data(adapter, request, operation));
       is_written = true;
       if (needs_save) {
+        request.is_applied = true;
         adapter.get_runtime().post_task(
             [&adapter, held = request.get_pointer()] { adapter.get_runner().run_request(held); });
         return tl::unexpected(Error{kPostponed});

@@ -53,6 +53,7 @@ Result<void> save_before_reply(FuseRequest& request, bool may_be_read_only,
       read_call_target(request, may_be_read_only) == CallTarget::kPath) {
     return {};
   }
+  request.is_applied = true;
   adapter.get_runtime().post_task([=, &adapter, held = request.get_pointer()] {
     continue_request(adapter, held, may_be_read_only, reply);
   });

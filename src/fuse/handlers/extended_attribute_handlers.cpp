@@ -108,6 +108,7 @@ Result<void> apply_changes(FuseRequest& request, client::Operation& operation, I
       adapter.get_process_checks().check_changes(request, operation, inode_id, changes));
   RETURN_IF_ERROR(adapter.get_coherence().follow_lookups(request, operation, inode_id));
   ASSIGN_OR_RETURN(const client::InodeView inode, operation.set_attributes(inode_id, changes));
+  request.changed_attributes_id = inode_id;
   adapter.record_change(inode_id);
   adapter.get_coherence().record_implicit_change(request, inode_id);
   RETURN_IF_ERROR(save_descriptor_change(

@@ -107,6 +107,9 @@ void RequestRunner::run_attempt(const FuseRequestPointer& request, client::Opera
     hold_request(request);
   } else if (result.error().code != client::kWouldBlock) {
     spdlog::debug("request failed: {}", result.error().message);
+    if (request->changed_attributes_id != 0) {
+      coherence_.record_cancelled_change(*request);
+    }
     request->restarts_call = result.error().code == std::errc{ESTALE};
     fuse_reply_err(request->handle, static_cast<int>(result.error().code));
     finish_request(request, result.error().code);
