@@ -1,6 +1,6 @@
 # Bug 677: a restricted mount gets `EACCES` from an unlinked file after an expiry
 
-Status: fixed.
+Status: open.
 
 Found by an independent tester (a model).
 
@@ -12,18 +12,25 @@ mount's session, `fstat` gives `EACCES` instead of the documented `ESTALE`.
 ## Cause
 
 `AncestorWalk::load_node` admits an orphan only for a session with a lease on it, which the new session lacks. The
-mount could not distinguish that denial from one for a closed ancestor.
+mount cannot distinguish that denial from one for a closed ancestor.
 
 ## Fix
 
-A request that follows a denial sets `distinguishes_orphans`, and the shard then answers `ESTALE` for such an orphan. A request
-also names the leases of earlier attempts, so the mount treats `ESTALE` as a denial: it fails a call only if the request named
-exactly that call's needs. Older mounts would fail at once, so they still get `EACCES`. The shard grants nothing new.
+None was implemented. Two were considered:
+
+- If the shard answered `ESTALE`, the mount would fail the call at once. But a request also names the leases of earlier
+  attempts, and only a denial is repeated with the exact needs. Calls beside an unlink would get false errors.
+- A reason in the denial needs a protocol change, and each handler of `EACCES` for closed ancestors must consider it.
 
 ## Tests
 
-`tests/reproducers/permissions/restricted_orphan_gives_eacces_after_expiry.py` failed without the fix, and passed 8 of 8 runs with it.
+`tests/reproducers/permissions/restricted_orphan_gives_eacces_after_expiry.py` is an expected failure.
 
 ## Cost
 
 None.
+
+## Withdrawn fix
+
+In 2d75089b the server answered `ESTALE` for such a file, and the script passed. But
+`HiddenSubtree.KeepsAnUnlinkedFileOnlyForThoseWhoHaveItOpen` requires `EACCES` for a user who never had the file open, so it was undone.

@@ -85,10 +85,8 @@ void merge_earlier_needs(Session& session, OperationState& state) {
   }
 }
 
-// ESTALE too concerns a single object of the request, which the next attempt may not need.
 bool is_denied(const SharedOutcome& request) {
-  return request->error && (request->error->code == std::errc::permission_denied ||
-                            request->error->code == std::errc{ESTALE});
+  return request->error && request->error->code == std::errc::permission_denied;
 }
 
 bool is_denial_of(const LeaseNeeds& needs, const RepeatedRequest& request) {
