@@ -21,6 +21,23 @@ constexpr uint64_t kScarceGainDivisor = 32;
 // One step rewrites at most this fraction of the blobs, whose old and new files coexist meanwhile.
 constexpr uint64_t kBlobStepDivisor = 8;
 
+rocksdb::CompactRangeOptions make_compaction_options(std::atomic<bool>& is_cancelled,
+                                                     double blob_file_fraction,
+                                                     bool rewrites_last_level) {
+  rocksdb::CompactRangeOptions options;
+  options.canceled = &is_cancelled;
+  options.exclusive_manual_compaction = false;
+  options.allow_write_stall = true;
+  options.bottommost_level_compaction = rewrites_last_level
+                                            ? rocksdb::BottommostLevelCompaction::kForceOptimized
+                                            : rocksdb::BottommostLevelCompaction::kSkip;
+  options.blob_garbage_collection_policy = blob_file_fraction > 0
+                                               ? rocksdb::BlobGarbageCollectionPolicy::kForce
+                                               : rocksdb::BlobGarbageCollectionPolicy::kDisable;
+  options.blob_garbage_collection_age_cutoff = blob_file_fraction;
+  return options;
+}
+
 }  // namespace
 
 GarbageCollector::GarbageCollector(rocksdb::DB& database)
@@ -41,8 +58,11 @@ rocksdb::Status GarbageCollector::collect_garbage(const CollectionLimits& limits
     return rocksdb::Status::OK();
   }
   has_collected_with_snapshot_ = false;
-  const rocksdb::Status status =
+  rocksdb::Status status =
       has_range_tombstones ? compact_all_tables(limits, 0) : apply_tombstones(limits);
+  if (status.ok()) {
+    status = split_oversized_table(limits);
+  }
   return status.ok() && (is_idle || limits.is_space_scarce) ? rewrite_oldest_blob_files(limits)
                                                             : status;
 }
@@ -99,6 +119,28 @@ rocksdb::Status GarbageCollector::apply_tombstones(const CollectionLimits& limit
   return status;
 }
 
+// A flush writes one table of any size, and RocksDB can move it to the last level unchanged. Any
+// compaction into its key range would then exceed estimate_compaction_bytes.
+rocksdb::Status GarbageCollector::split_oversized_table(const CollectionLimits& limits) {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database_.GetLiveFilesMetaData(&files);
+  const int last_level = database_.NumberLevels() - 1;
+  const auto table = std::ranges::find_if(files, [&](const rocksdb::LiveFileMetaData& file) {
+    return file.level == last_level && file.size > 2 * compaction_bytes_;
+  });
+  if (table == files.end() || table->size + estimate_compaction_bytes() > limits.temporary_bytes) {
+    return rocksdb::Status::OK();
+  }
+  std::atomic<bool> is_cancelled = false;
+  const std::stop_callback cancellation(limits.stop_token, [&] { is_cancelled = true; });
+  const rocksdb::Slice first(table->smallestkey);
+  const rocksdb::Slice last(table->largestkey);
+  const rocksdb::Status status = database_.CompactRange(
+      make_compaction_options(is_cancelled, /*blob_file_fraction=*/0, /*rewrites_last_level=*/true),
+      &first, &last);
+  return status.IsIncomplete() ? rocksdb::Status::OK() : status;
+}
+
 rocksdb::Status GarbageCollector::rewrite_oldest_blob_files(const CollectionLimits& limits) {
   const uint64_t blob_bytes = get_property(Properties::kLiveBlobFileSize);
   const uint64_t garbage_bytes = get_property(Properties::kLiveBlobFileGarbageSize);
@@ -141,17 +183,8 @@ rocksdb::Status GarbageCollector::compact_all_tables(const CollectionLimits& lim
                                                      bool rewrites_last_level) {
   std::atomic<bool> is_cancelled = false;
   const std::stop_callback cancellation(limits.stop_token, [&] { is_cancelled = true; });
-  rocksdb::CompactRangeOptions options;
-  options.canceled = &is_cancelled;
-  options.exclusive_manual_compaction = false;
-  options.allow_write_stall = true;
-  options.bottommost_level_compaction = rewrites_last_level
-                                            ? rocksdb::BottommostLevelCompaction::kForceOptimized
-                                            : rocksdb::BottommostLevelCompaction::kSkip;
-  options.blob_garbage_collection_policy = blob_file_fraction > 0
-                                               ? rocksdb::BlobGarbageCollectionPolicy::kForce
-                                               : rocksdb::BlobGarbageCollectionPolicy::kDisable;
-  options.blob_garbage_collection_age_cutoff = blob_file_fraction;
+  const rocksdb::CompactRangeOptions options =
+      make_compaction_options(is_cancelled, blob_file_fraction, rewrites_last_level);
   // A step of RocksDB can take two small tables with distant keys, and then rewrites all tables of
   // the next level between them. So each call gets a range of keys whose tables fit.
   const std::vector<std::string> last_keys =

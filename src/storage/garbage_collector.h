@@ -44,6 +44,7 @@ class GarbageCollector {
   [[nodiscard]] bool can_collect_garbage(uint64_t temporary_bytes) const;
   [[nodiscard]] bool has_snapshot() const;
   [[nodiscard]] rocksdb::Status apply_tombstones(const CollectionLimits& limits);
+  [[nodiscard]] rocksdb::Status split_oversized_table(const CollectionLimits& limits);
   [[nodiscard]] rocksdb::Status rewrite_oldest_blob_files(const CollectionLimits& limits);
   // Also rewrites this fraction of the blob files, oldest first.
   [[nodiscard]] rocksdb::Status compact_all_tables(const CollectionLimits& limits,

@@ -112,6 +112,22 @@ TEST_F(GarbageCollection, RewritesNoTablesBetweenTwoDistantKeys) {
   EXPECT_LT(rewritten_bytes, 4 * kMiB);
 }
 
+TEST_F(GarbageCollection, SplitsAnOversizedTableOnceItFitsInTheTemporarySpace) {
+  for (int index = 0; index < 2048; ++index) {
+    const std::string key = fmt::format("table/{:04}", index);
+    records_[key] = make_random_bytes(world.get_random(), 4 * kKiB);
+    store_->apply_batch(make_batch({{key, records_[key]}}));
+  }
+  store_->flush_batches();
+  const std::filesystem::path oversized_path = list_files(directory_, ".sst").back();
+  store_->collect_garbage({.temporary_bytes = 9 * kMiB, .is_space_scarce = true});
+  EXPECT_GT(file_size(oversized_path), 8 * kMiB);
+  collect_garbage(kGiB);
+  for (const std::filesystem::path& path : list_files(directory_, ".sst")) {
+    EXPECT_LT(file_size(path), kMiB) << path;
+  }
+}
+
 // The store has 16 MiB more than its live and retained values need, and its writer must collect
 // when half of that is left.
 class OverwriteCollection : public GarbageCollection {
