@@ -24,6 +24,9 @@ for a thread that is preempted in a system call.
 with it. With `--unprivileged` it shows the bug. That case is not in `bugs.txt`, because one run then left two
 unkillable callers, as in bug 117. Its result also depends on how little CPU time the scheduler gives that process.
 
+The expected failure is `tests/reproducers/sharing/unprivileged_appends_wait_for_idle_priority_process.py`. It stops after
+a stall of 8 s, before any expiry, and lets all calls return. A thread that is preempted in a system call has no test.
+
 ## Cost
 
 The daemon preempts such a thread every 100 ms.

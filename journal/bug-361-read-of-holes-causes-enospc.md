@@ -31,9 +31,9 @@ Such a call waits for the write-back of the mount's mapped pages, and 1 to 2 s i
 
 ## What remains
 
-By the code, a page fault can get an early `SIGBUS` if a `write` or truncation of its file is in progress during each
+A page fault can get an early `SIGBUS` if a `write` or truncation of its file is in progress during each
 of its refusals. It cannot wait then; see [bug 422](bug-422-fill-waits-for-held-space.md).
 
-That has no expected failure, because it was not reproduced. In 18 runs of five rounds, a process stored to 16 MiB of
-holes while cached holes held all but 6 MiB, and another one kept overwriting that file with cached, direct or
-synchronous writes. No store raised `SIGBUS`. Truncations were not tried.
+`tests/reproducers/data/store_beside_waiting_write_gets_early_sigbus.py` is the expected failure. Its write of 8 MiB runs out
+of space after its first requests, so the release waits until that call counts as stalled. Writes of 1 MiB, overwrites, and
+extending truncations of a file that held no space raised no `SIGBUS`.

@@ -1,6 +1,6 @@
 # Bug 703: a store to a growing file raises SIGBUS beside `fsetxattr`
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -28,5 +28,10 @@ a resize.
 
 ## Cost
 
-None. Neither check can see a thread outside the daemon's PID namespace, which keeps
+None.
+
+## What remains
+
+Neither check can see a thread outside the daemon's PID namespace, which keeps
 [its limit](../docs/posix.md#across-mounts).
+`tests/reproducers/programs/hidden_attribute_changes_cause_sigbus.py` is the expected failure.
