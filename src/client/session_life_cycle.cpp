@@ -266,7 +266,7 @@ void SessionLifeCycle::end_session(const proto::SessionState& state) {
       committed_sequence);
   // Repeating a pending mutation is wrong if its outcome is forgotten, and futile if it is invalid.
   const bool may_repeat = state.phase() == proto::SESSION_PHASE_ENDED && !is_epoch_rejected_;
-  if ((may_repeat ? pipeline.get_last_returned_sequence() : pipeline.get_last_user_sequence()) >
+  if ((may_repeat ? pipeline.get_last_observable_sequence() : pipeline.get_last_user_sequence()) >
       committed_sequence) {
     if (state.is_evicted()) {
       end_reason_ = end_reason_.value_or(kExpiryReason) +

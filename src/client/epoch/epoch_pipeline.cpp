@@ -47,9 +47,12 @@ void EpochPipeline::follow_cluster_map(const proto::ClusterMap& cluster_map) {
   edges_.follow_cluster_map(cluster_map);
 }
 
-OpenEpoch& EpochPipeline::begin_mutation(bool is_edge_backed) {
+OpenEpoch& EpochPipeline::begin_mutation(bool is_edge_backed, bool awaits_save) {
   begin_sequence(is_edge_backed);
   last_returned_sequence_ = last_user_sequence_ = get_accepted_sequence();
+  if (!awaits_save) {
+    last_immediate_sequence_ = last_returned_sequence_;
+  }
   // A write-back has no caller that requests its save, although sync(2) may have started it.
   if (context_.options.saves_each_mutation && !write_back_save_timer_.is_pending()) {
     write_back_save_timer_.start_once(Duration::zero(),
@@ -195,6 +198,10 @@ bool EpochPipeline::request_flush(Sequence sequence) {
   }
   reintegrator_.request_flush(sequence);
   return sequence <= get_committed_sequence();
+}
+
+Sequence EpochPipeline::get_last_observable_sequence() const {
+  return std::max(last_immediate_sequence_, std::min(saved_sequence_, last_returned_sequence_));
 }
 
 bool EpochPipeline::has_capacity() const { return reintegrator_.has_capacity(); }

@@ -26,7 +26,8 @@ class EpochPipeline {
                 std::function<void(const std::string& reason)> on_rejected);
 
   // Brackets the recording of one mutation. Bookkeeping is a mutation whose loss no user notices.
-  OpenEpoch& begin_mutation(bool is_edge_backed);
+  // With `awaits_save`, no call observes the mutation until it is saved; see PendingMutations.
+  OpenEpoch& begin_mutation(bool is_edge_backed, bool awaits_save);
   // A mutation whose call waits for the commit; see PendingMutations. It gets its own epoch, which
   // the edges store empty. Bookkeeping that is not edge-backed is treated alike.
   OpenEpoch& begin_pending_mutation();
@@ -50,6 +51,9 @@ class EpochPipeline {
   [[nodiscard]] Sequence get_last_user_sequence() const { return last_user_sequence_; }
   // The last mutation that is neither bookkeeping nor pending: its call returned before its commit.
   [[nodiscard]] Sequence get_last_returned_sequence() const { return last_returned_sequence_; }
+  // The same without the unsaved mutations with `awaits_save`. A session that ends before the
+  // commit of this sequence has lost a mutation that a call may have observed.
+  [[nodiscard]] Sequence get_last_observable_sequence() const;
   [[nodiscard]] Sequence get_saved_sequence() const { return saved_sequence_; }
   [[nodiscard]] Sequence get_committed_sequence() const {
     return backlog_.get_committed_sequence();
@@ -86,6 +90,7 @@ class EpochPipeline {
   std::deque<Sequence> unbacked_sequences_;  // The first of each such epoch in the backlog.
   Sequence last_user_sequence_ = 0;
   Sequence last_returned_sequence_ = 0;
+  Sequence last_immediate_sequence_ = 0;  // Of begin_mutation without `awaits_save`.
   bool is_open_epoch_pending_ = false;
   Sequence saved_sequence_ = 0;
   // The last mutation that counted as edge-backed only because the site had no edges. Edges that

@@ -34,7 +34,7 @@ struct CommitWait {
 // later work, and the call is repeated in the next session.
 //
 // A mutation with `awaits_save` is part of an ordinary epoch instead, and returns once that is
-// saved.
+// saved. Until then its discard is no loss either, and the call is repeated.
 class PendingMutations {
  public:
   // What one mutation has changed.

@@ -24,7 +24,8 @@ Mutation::Mutation(Session& session, const LeaseCheck& check, std::span<const Sh
     : session_(session),
       epoch_(check.must_wait_for_commit()
                  ? session.pipeline.begin_pending_mutation()
-                 : session.pipeline.begin_mutation(check.is_edge_backed())),
+                 : session.pipeline.begin_mutation(check.is_edge_backed(),
+                                                   check.must_wait_for_save())),
       start_time_(check.get_start_time()),
       time_ns_(session.context.clock.take_timestamp(start_time_)) {
   if (check.must_wait_for_save()) {
