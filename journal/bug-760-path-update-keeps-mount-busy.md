@@ -1,6 +1,6 @@
 # Bug 760: an unused mount is busy beside another mount's renames
 
-Status: open.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -11,13 +11,28 @@ failed with `EBUSY`. No data is lost.
 
 ## Cause
 
-By the code, `KernelNotifier::look_up_path` holds an `O_PATH` descriptor of the mount while it moves a dentry, which takes
+`KernelNotifier::look_up_path` holds an `O_PATH` descriptor of the mount while it moves a dentry, which takes
 round trips.
 
-## Attempts
+## Fix
 
-None was run.
+The package's helper of `umount` repeats the flush and the unmount for 2 to 3 s.
+
+## What remains
+
+`umount(2)`, `fusermount3 -u` and an `umount` that runs no helper can still fail.
+
+## Failed attempt
+
+A prototype walked a private clone of the mount (`open_tree`), which needs root. All 6 unmounts of the script succeeded. But
+the clone keeps the superblock, so `umount` returns without a save, as in [bug 19](bug-019-umount-without-save.md). With
+the daemon killed after a successful unmount, 1 of 4 runs lost a `mkdir`. That is worse than the error.
 
 ## Tests
 
-`tests/reproducers/mount/idle_mount_is_busy_beside_renames.py` is an expected failure. It is a race.
+In `tests/reproducers/mount`, `helper_does_not_retry_busy_unmount.py` failed before and passes.
+`idle_mount_is_busy_beside_renames.py` is a race and an expected failure. With `--helper`, 12 of its 12 unmounts succeeded.
+
+## Cost
+
+The helper reports a mount that is really busy up to 3 s later, and flushes it repeatedly meanwhile.
