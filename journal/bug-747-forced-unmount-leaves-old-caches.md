@@ -1,6 +1,6 @@
 # Bug 747: `umount -f` of a busy mount leaves outdated caches
 
-Status: open.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -10,12 +10,28 @@ After another mount's write and `close`, `read`, `stat`, `sendfile` and loads re
 
 ## Cause
 
-By the code, the daemon releases its leases once the connection is aborted, although no invalidation can reach the kernel.
+The daemon released its leases once the connection was aborted, although no invalidation could reach the kernel.
 
-## Attempts
+## Fix
 
-None was made, for lack of time. Keeping the leases until the kernel's timeouts end should fix `read` and `stat`.
+While the connection is aborted and its superblock exists, an invalidation completes only after the timeouts of all
+replies. That delays recalls and the close of the session. The daemon still flushes, and then exits without closing the
+session if the mount stays in use. The superblock exists for as long as the connection has files in `fusectl`.
+
+## What remains
+
+`sendfile` and loads from a mapping still return old pages. Pages have no timeout, and the kernel rejects every
+notification after an abort (`fuse_notify`). Keeping the leases until the last user exits would block other mounts without
+limit.
+
+A daemon without root cannot detect the case unless `fusectl` is mounted.
 
 ## Tests
 
-`tests/reproducers/mount/forced_unmount_leaves_old_caches.py` is an expected failure.
+`tests/reproducers/mount/forced_unmount_leaves_old_caches.py` with `--timed-caches` checks `read` and `stat`. It failed
+before and passes. Without that option it is an expected failure.
+
+## Cost
+
+After `umount -f` of a busy mount, other mounts wait for its leases as after a crash, and the daemon exits about 5 s later.
+Each recall takes one `poll` call, and each reply with a timeout reads the clock once more.

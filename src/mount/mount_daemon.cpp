@@ -1,6 +1,7 @@
 #include "mount/mount_daemon.h"
 
 #include <absl/strings/str_join.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/utsname.h>
 
@@ -19,6 +20,7 @@
 #include "fuse/transport/thread_state.h"
 #include "monitor/metrics_server.h"
 #include "monitor/timeout_log_sink.h"
+#include "mount/connection_files.h"
 #include "mount/control_handlers.h"
 #include "mount/disk_cache_settings.h"
 #include "mount/event_waiter.h"
@@ -146,6 +148,7 @@ class MountDaemon {
   std::optional<system::MountEntry> mount_;
   std::unique_ptr<fuse::PageExpiry> page_expiry_;
   std::unique_ptr<Watchdog> watchdog_;
+  FileDescriptor connection_directory_;  // See is_aborted_in_use. Accessed only in tasks.
   std::unique_ptr<net::NetworkNode> network_;
   net::ThreadedRuntime* runtime_ = nullptr;
   std::unique_ptr<fuse::FuseChannel> channel_;
@@ -197,7 +200,11 @@ Result<void> MountDaemon::start_client() {
       .max_name_count = budget_.kernel_name_count,
       .page_bytes = static_cast<uint64_t>(getpagesize()),
       .has_open_requests = options_.mount.has_open_requests,
-      .has_kernel_stacks = !fuse::read_kernel_stack(gettid()).empty()};
+      .has_kernel_stacks = !fuse::read_kernel_stack(gettid()).empty(),
+      .is_aborted_in_use = [this] {
+        return connection_directory_.is_valid() &&
+               is_aborted_in_use(fuse_session_fd(channel_->get_session()), connection_directory_);
+      }};
   ASSIGN_OR_RETURN(channel_, fuse::FuseChannel::create(
                                  std::bind_front(&net::ThreadedRuntime::run_serialized, runtime_),
                                  fuse::FuseAdapter::make_operations(coherence_options),
@@ -258,6 +265,9 @@ Result<void> MountDaemon::mount_file_system(const std::filesystem::path& mount_p
       channel_->mount_at(mount_path, adapter_.get(), adapter_->get_coherence().get_root_id()));
   ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(mount_path));
   mount_ = mount;
+  if (Result<FileDescriptor> directory = open_connection_file(mount, ".", O_PATH)) {
+    runtime_->run_serialized([&] { connection_directory_ = std::move(*directory); });
+  }
   if (Result<std::unique_ptr<Watchdog>> watchdog =
           Watchdog::start(mount, fuse_session_fd(channel_->get_session()), *page_expiry_)) {
     watchdog_ = std::move(*watchdog);

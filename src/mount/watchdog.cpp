@@ -13,37 +13,16 @@
 #include <charconv>
 #include <chrono>
 #include <csignal>
-#include <sstream>
 #include <string_view>
 
 #include "base/file_descriptor.h"
-#include "system/detached_mount.h"
+#include "mount/connection_files.h"
 
 namespace epochfs::mount {
 namespace {
 
 constexpr int kParentDeathSignal = SIGUSR1;
 constexpr Duration kCoreDumpPollInterval = std::chrono::seconds(1);
-
-// A connection is named after the kernel's encoding of its device number. The file stays bound to
-// this connection, even if a later mount gets the same number.
-Result<FileDescriptor> open_abort_file(const system::MountEntry& mount) {
-  constexpr uint32_t kMinorBitCount = 20;
-  uint32_t major_number = 0;
-  uint32_t minor_number = 0;
-  char separator = 0;
-  std::istringstream(mount.device_number) >> major_number >> separator >> minor_number;
-  const std::string name = fmt::format("{}/abort", major_number << kMinorBitCount | minor_number);
-  Result<FileDescriptor> own_mount = system::make_detached_mount("fusectl", {});
-  const FileDescriptor directory =
-      own_mount ? std::move(*own_mount)
-                : FileDescriptor(open("/sys/fs/fuse/connections", O_PATH | O_CLOEXEC));
-  FileDescriptor file(openat(directory.get(), name.c_str(), O_WRONLY | O_CLOEXEC));
-  if (!file.is_valid()) {
-    return make_system_error(fmt::format("cannot open /sys/fs/fuse/connections/{}", name));
-  }
-  return file;
-}
 
 // The last thread to exit frees the memory and closes the files of the process. On a busy CPU that
 // is a SCHED_IDLE thread of fuse::ReplyWriters, which would need minutes.
@@ -111,7 +90,7 @@ bool is_dumping_core(int status_descriptor) {
 Result<std::unique_ptr<Watchdog>> Watchdog::start(const system::MountEntry& mount,
                                                   int device_descriptor,
                                                   fuse::PageExpiry& page_expiry) {
-  ASSIGN_OR_RETURN(const FileDescriptor abort_file, open_abort_file(mount));
+  ASSIGN_OR_RETURN(const FileDescriptor abort_file, open_connection_file(mount, "abort", O_WRONLY));
   const FileDescriptor status_file(open("/proc/self/status", O_RDONLY | O_CLOEXEC));
   const pid_t daemon_id = getpid();
   const pid_t process_id = fork();

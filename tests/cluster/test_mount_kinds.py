@@ -76,6 +76,31 @@ def test_mount_root_is_not_found_below_itself(directories, subdirectory_mount, m
         os.stat("root")
 
 
+@pytest.mark.parametrize("return_path", ["job", "output/job"])
+def test_directory_outside_the_mount_has_no_parent(
+    directories, subdirectory_mount, monkeypatch, return_path
+):
+    root = directories[0] / "root"
+    (root / "job/child").mkdir(parents=True)
+    (root / "output").mkdir()
+    monkeypatch.chdir(subdirectory_mount / "job")
+    job = (root / "job").rename(directories[0] / "job")
+    for path in ("..", "../output", "../..", "child/../../output"):
+        for call in (os.stat, os.listdir, os.chdir, os.listxattr, os.utime):
+            with expect_errno(errno.ENOENT):
+                call(path)
+    assert ".epochfs-unreachable" in os.getcwd()
+    assert not os.path.exists(os.getcwd())
+    assert not (subdirectory_mount / "job").exists()
+    assert os.listdir(subdirectory_mount) == ["output"]
+    job.chmod(0o750)
+    Path("child/../file").write_text("data")
+    assert (job / "file").read_text() == "data"
+    job.rename(root / return_path)
+    assert Path.cwd() == subdirectory_mount / return_path
+    assert os.stat("..").st_ino == (root / return_path).parent.stat().st_ino
+
+
 @pytest.mark.parametrize(
     ("name", "error_number"),
     [("absent", errno.ENOENT), ("file", errno.ENOTDIR), ("symlink", errno.ENOTDIR)],

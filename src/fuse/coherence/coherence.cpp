@@ -431,6 +431,7 @@ void Coherence::invalidate_attributes(InodeId inode_id) {
 Duration Coherence::begin_lease_timeout() {
   const Duration remaining = client_->get_remaining_lease_duration();
   write_back_margin_ = std::max(write_back_margin_, remaining / 3);
+  cache_expiry_time_ = std::max(cache_expiry_time_, runtime_.get_time() + remaining);
   if (!lease_timer_.is_pending()) {
     lease_timer_.start_once(std::max(remaining, write_back_margin_) - write_back_margin_,
                             [this] { check_lease(); });

@@ -37,6 +37,8 @@ struct CoherenceOptions {
   // Whether kernel stacks are readable. Otherwise only a thread that gets CPU time can prove that
   // it has applied a reply, so that proof is collected before a recall needs it.
   bool has_kernel_stacks = true;
+  // Whether the connection is aborted while the kernel still has the file system. Does not block.
+  std::function<bool()> is_aborted_in_use = [] { return false; };
 };
 
 struct AttributeReply {
@@ -106,6 +108,9 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool is_own_request(const Request& request) const {
     return own_call_count_ != 0 && kernel_.is_own_thread(request.thread_id);
   }
+  [[nodiscard]] bool is_own_thread(pid_t thread_id) const {
+    return kernel_.is_own_thread(thread_id);
+  }
   [[nodiscard]] InodeTable& get_inodes() { return inodes_; }
   // The kernel then ignores the attributes in the replies to earlier requests.
   void invalidate_attributes(InodeId inode_id);
@@ -174,8 +179,12 @@ class Coherence final : public client::UpperCache {
   Result<EntryReply> look_up_inode(Request& request, client::Operation& operation,
                                    InodeId inode_id);
   // Returns nothing unless `name` is a temporary name; see temporary_names.cpp. Otherwise the reply
-  // must name the resulting inode, or be absent for 0. Only kPrivateDirectoryId gets a timeout.
-  std::optional<InodeId> look_up_temporary_name(const Request& request, std::string_view name);
+  // must name the resulting inode, or be absent for 0. Only private directories get a timeout.
+  std::optional<InodeId> look_up_temporary_name(const Request& request, InodeId parent_id,
+                                                std::string_view name);
+  // Precedes a lookup in kUnreachableDirectoryId. Fails unless the directory of `name` is still
+  // outside the mount.
+  Result<void> confirm_unreachable_name(client::Operation& operation, const std::string& name);
   // Returns the reply to a request that has created or linked `child`.
   EntryReply make_entry(const Request& request, InodeId parent_id, std::string_view name,
                         const std::optional<client::InodeView>& child);
@@ -440,6 +449,7 @@ class Coherence final : public client::UpperCache {
   void drain_next_file(const std::shared_ptr<std::vector<InodeId>>& file_ids);
 
   // recalls.cpp
+  void wait_for_aborted_caches(Task on_done);
   void start_invalidation(const std::vector<KeyRange>& ranges, Task on_done);
   void join_invalidation(uint64_t invalidation_id, InodeId inode_id);
   void start_name_expiry(uint64_t invalidation_id, NamesByDirectory names,
@@ -521,6 +531,8 @@ class Coherence final : public client::UpperCache {
   // watched_paths.cpp
   Result<void> follow_missed_move(Request& request, const client::InodeView& view);
   Result<void> update_path(AccessUpdate& update, client::Operation& operation);
+  Result<bool> has_left_mount(client::Operation& operation, InodeId directory_id);
+  tl::unexpected<Error> make_unreachable(AccessUpdate& update);
   Result<void> displace_directory(AccessUpdate& update, client::Operation& operation,
                                   const std::string& path);
   tl::unexpected<Error> walk_path(
@@ -533,6 +545,7 @@ class Coherence final : public client::UpperCache {
   void refresh_attributes(InodeId inode_id, pid_t thread_id, const KernelAttributes& expected,
                           const Kernel::AttributeCallback& on_done, const Task& on_returned);
   std::string add_temporary_name(InodeId inode_id);
+  [[nodiscard]] static const std::string& get_unreachable_directory_name();
   void open_temporary_name(InodeId inode_id, std::function<void(const Task& close_path)> on_done);
 
   // names.cpp
@@ -799,6 +812,7 @@ class Coherence final : public client::UpperCache {
   bool is_packing_scheduled_ = false;
   bool is_drain_review_scheduled_ = false;
   Duration max_entry_timeout_{};
+  TimePoint cache_expiry_time_;   // The timeouts of all replies end before this.
   Duration write_back_margin_{};  // No page is reserved during this last part of the lease.
   Duration poll_clock_{};  // Advances only with the polls, so never faster than the kernel's clock.
   Timer poll_timer_;

@@ -191,6 +191,13 @@ void InodeTable::mark_parent_unknown(InodeId directory_id) {
   }
 }
 
+void InodeTable::mark_unreachable(InodeId directory_id) {
+  if (const auto alias = aliases_.find(directory_id); alias != aliases_.end()) {
+    alias->second.name = ".epochfs-unreachable";
+    alias->second.is_parent_unknown = true;
+  }
+}
+
 std::vector<InodeId> InodeTable::list_parent_ids(InodeId inode_id) {
   if (const auto alias = aliases_.find(inode_id); alias != aliases_.end()) {
     return {alias->second.parent_id};

@@ -132,6 +132,9 @@ class InodeTable {
   [[nodiscard]] InodeId get_dentry_child(InodeId parent_id, std::string_view name);
   // Reports that the kernel may not have moved the directory's dentry to its last recorded name.
   void mark_parent_unknown(InodeId directory_id);
+  // Reports that the kernel moves the directory's dentry to kUnreachableDirectoryId. A lookup of
+  // its last name is then no revalidation.
+  void mark_unreachable(InodeId directory_id);
   // Returns the directories that may hold a dentry of the inode.
   [[nodiscard]] std::vector<InodeId> list_parent_ids(InodeId inode_id);
   // Returns the directory and the ancestors of its dentry.

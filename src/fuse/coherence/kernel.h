@@ -15,6 +15,10 @@
 
 namespace epochfs::fuse {
 
+// The parent of the dentries of directories that are no longer beneath the root of the mount; see
+// Coherence::make_unreachable. No shard allocates this id.
+inline constexpr InodeId kUnreachableDirectoryId = make_id(0, (uint64_t{1} << 46U) + 1);
+
 // The attributes that the kernel uses from its own copy, even after a GETATTR whose reply it has
 // ignored.
 struct KernelAttributes {

@@ -22,6 +22,8 @@ constexpr Duration kProbeInterval = std::chrono::seconds(1);
 // Without a held request, those checks start after this long. The call can then only be waiting for
 // its buffer, whose page fault on another mount may need the recalled lease.
 constexpr Duration kForeignWaitTimeout = std::chrono::seconds(2);
+// At this interval, an invalidation checks whether an aborted mount is still in use.
+constexpr Duration kAbortPollInterval = std::chrono::milliseconds(20);
 constexpr uint32_t kMaxDrainRestartCount = 4;
 constexpr uint32_t kMaxWriteRestartCount = 8;
 // A review visits every file of every drain, so from this file count on, events share reviews.
@@ -323,7 +325,22 @@ void Coherence::invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) {
       entry.second.has_lost_session = true;
     }
   }
-  start_invalidation(ranges, std::move(on_done));
+  start_invalidation(ranges, [this, on_done = std::move(on_done)]() mutable {
+    wait_for_aborted_caches(std::move(on_done));
+  });
+}
+
+// After `umount -f` of a busy mount the kernel rejects notifications, but keeps using its names and
+// attributes. So their leases must outlast their timeouts.
+void Coherence::wait_for_aborted_caches(Task on_done) {
+  if (runtime_.get_time() >= cache_expiry_time_ || !options_.is_aborted_in_use()) {
+    on_done();
+    return;
+  }
+  runtime_.start_timer(kAbortPollInterval,
+                       lifetime_.guard_callback([this, on_done = std::move(on_done)] {
+                         wait_for_aborted_caches(on_done);
+                       }));
 }
 
 // Until its thread has applied the reply, a created name stays absent and a removed one present.

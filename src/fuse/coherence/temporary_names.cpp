@@ -69,6 +69,13 @@ std::string Coherence::add_temporary_name(InodeId inode_id) {
   return name;
 }
 
+// It is too long for an entry too. getcwd can return it, so it has no whitespace.
+const std::string& Coherence::get_unreachable_directory_name() {
+  static const std::string kName =
+      fmt::format("{:-<{}}", ".epochfs-unreachable", kMaxNameBytes + 1);
+  return kName;
+}
+
 void Coherence::open_temporary_name(InodeId inode_id,
                                     std::function<void(const Task& close_path)> on_done) {
   PROBE("fuse.temporary_name");
@@ -91,9 +98,14 @@ void Coherence::open_temporary_name(InodeId inode_id,
   });
 }
 
-std::optional<InodeId> Coherence::look_up_temporary_name(const Request& request,
+std::optional<InodeId> Coherence::look_up_temporary_name(const Request& request, InodeId parent_id,
                                                          std::string_view name) {
-  if (!name.starts_with(kTemporaryNamePrefix) || !is_own_request(request)) {
+  if (name.size() > kMaxNameBytes && name == get_unreachable_directory_name() &&
+      parent_id == root_id_ && is_own_request(request)) {
+    return kUnreachableDirectoryId;
+  }
+  if (parent_id != kUnreachableDirectoryId &&
+      (!name.starts_with(kTemporaryNamePrefix) || !is_own_request(request))) {
     return std::nullopt;
   }
   if (name == get_private_directory_name()) {

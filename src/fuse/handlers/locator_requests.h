@@ -23,9 +23,9 @@ namespace epochfs::fuse {
 inline constexpr double kPrivateDirectoryTimeoutSeconds = 1e6;
 
 // Without group bits in the mode, the kernel requests no ACL.
-[[nodiscard]] inline struct stat make_private_directory_attributes() {
+[[nodiscard]] inline struct stat make_private_directory_attributes(InodeId directory_id) {
   struct stat attributes{};
-  attributes.st_ino = kPrivateDirectoryId;
+  attributes.st_ino = directory_id;
   attributes.st_mode = S_IFDIR | S_IXUSR | S_IXOTH;
   attributes.st_nlink = 1;
   attributes.st_uid = geteuid();

@@ -203,8 +203,11 @@ Result<void> reply_to_temporary_name(const FuseRequest& request, InodeId inode_i
   FuseAdapter& adapter = get_adapter(request.handle);
   fuse_entry_param entry{.ino = adapter.get_channel().get_node_id(inode_id)};
   if (inode_id == kPrivateDirectoryId) {
-    entry.attr = make_private_directory_attributes();
+    entry.attr = make_private_directory_attributes(inode_id);
     entry.attr_timeout = entry.entry_timeout = kPrivateDirectoryTimeoutSeconds;
+  } else if (inode_id == kUnreachableDirectoryId) {
+    entry.attr = make_private_directory_attributes(inode_id);
+    entry.entry_timeout = kPrivateDirectoryTimeoutSeconds;
   } else {
     entry.attr.st_ino = inode_id;
     entry.attr.st_mode =
@@ -225,8 +228,11 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
       [parent_id, name = std::string(name)](FuseRequest& request,
                                             client::Operation& operation) -> Result<void> {
         Coherence& coherence = get_adapter(request.handle).get_coherence();
+        if (parent_id == kUnreachableDirectoryId) {
+          RETURN_IF_ERROR(coherence.confirm_unreachable_name(operation, name));
+        }
         if (const std::optional<InodeId> inode_id =
-                coherence.look_up_temporary_name(request, name)) {
+                coherence.look_up_temporary_name(request, parent_id, name)) {
           return reply_to_temporary_name(request, *inode_id);
         }
         RETURN_IF_ERROR(

@@ -6,6 +6,8 @@
 #include <cstddef>
 #include <cstring>
 
+#include "fuse/coherence/kernel.h"
+
 namespace epochfs::fuse {
 namespace {
 
@@ -90,6 +92,10 @@ Result<InodeId> NodeIdTable::translate_request(char* request) const {
     translate_field(request + sizeof(fuse_in_header));
   }
   const InodeId inode_id = translate_field(request + offsetof(fuse_in_header, nodeid));
+  if (inode_id == kUnreachableDirectoryId && opcode != FUSE_LOOKUP && opcode != FUSE_GETATTR) {
+    return make_error(std::errc::no_such_file_or_directory,
+                      "inode_id={} is not beneath the root of the mount", inode_id);
+  }
   const bool is_close = opcode == FUSE_FLUSH || opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR;
   if (revoked_id == 0 || is_close) {
     return inode_id;

@@ -2,16 +2,21 @@
 caches. read, stat, sendfile and loads then return what another mount has replaced.
 
 --control ends the daemon with SIGTERM instead.
+--timed-caches checks only read and stat, whose caches have a timeout. The write does not wait for
+the exit of the daemon.
 """
 
 import errno
 import mmap
 import os
 import signal
+import sys
 
 from support.cluster import start_cluster
 from support.processes import is_process_running, require_within
 from support.runner import IS_CONTROL, make_outcome, run_reproducer
+
+HAS_ONLY_TIMED_CACHES = "--timed-caches" in sys.argv
 
 
 def get_result(call):
@@ -41,12 +46,15 @@ def run_case():
             "read": lambda: os.pread(file, 3, 0),
             "stat": lambda: os.stat("file").st_size,
         }
+        if HAS_ONLY_TIMED_CACHES:
+            del calls["sendfile"], calls["load"]
         old_results = {name: call() for name, call in calls.items()}
         if IS_CONTROL:
             cluster.send_signal("mount-1", signal.SIGTERM)
         else:
             print(cluster.run_shell(f"cd /; umount -f {cluster.get_path(1)}", 10))
-        require_within(lambda: not is_process_running(cluster.pids["mount-1"]), 60, "the exit")
+        if not HAS_ONLY_TIMED_CACHES:
+            require_within(lambda: not is_process_running(cluster.pids["mount-1"]), 60, "the exit")
         with open(path, "r+b") as writer:
             writer.write(b"new" * 3000)
         results = {name: get_result(call) for name, call in calls.items()}
