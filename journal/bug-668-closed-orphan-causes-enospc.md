@@ -16,8 +16,17 @@ and answers the resulting recall. A shard that reclaims space waits only for ses
 
 ## Failed attempts
 
-None was made. A shard would have to ask each holder of an orphan before each refusal, and wait until that holder's
-kernel has forgotten the file and its release is applied. No message confirms that, and a fixed delay would not prove it.
+Before it recalled grants, a shard recalled the access key of each orphan from its holders, and waited up to 2 s for them.
+
+| Recalled leases | The reproducer | With a read after the unlink | With no network delay |
+|---|---|---|---|
+| None | 4 of 4 runs failed | 4 of 4 failed | 4 of 4 failed |
+| References | 0 of 8 failed | 8 of 8 failed | 0 of 8 failed |
+| All but exclusive ones, with three clusters on two cores | Not run | 0 of 10 failed | 3 of 39 failed |
+
+The change was not kept, because it only shortens the race. The likely cause of the last failures, which were not traced, is
+that a mount can answer the recall before it has read the kernel's FORGET. No message confirms that it has, and a fixed delay
+would not prove it. Each refusal would also recall deleted files that are in use, and wait for their unreachable holders.
 
 ## Tests
 

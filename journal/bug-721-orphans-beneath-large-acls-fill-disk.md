@@ -19,6 +19,9 @@ None was made. Three options were rejected. Charging those bytes would make `unl
 the cost of orphans that are already stored. A lower limit would restore the false `EACCES` of bug 314, and only move the
 threshold. One shared record for all orphans of a directory needs a new storage format.
 
+A later review rejected two more, also without code. A budget for each mount cannot count the orphans that other mounts keep
+open. Admitting only the owner when the mount's grant does not cover the bytes would make the false `EACCES` depend on that grant.
+
 ## Tests
 
 `tests/reproducers/core/orphans_beneath_large_acls_fill_disk.py` is the expected failure.
