@@ -38,14 +38,34 @@ held did not return before that call.
 
 A stall probe can wait for one more scan. A build does not reach this code unless its leases are recalled.
 
+## Calls of over 11 s under load
+
+Under load, `data/full_file_system_starts_unbounded_threads.py` exceeded its limit of 11 s per call. A refused write
+waits for the drain of its own file, and that drain waited for the write until a probe proved its stall. That took 1 or 2 s
+and two scans of all threads, of up to 1.6 s each in traces. The requests of other mounts waited for those drains too.
+
+1. A later part of a split write is stalled at once if it waits for the space of its own file's pages
+   (`Operation::waits_for_own_pages`). The daemon holds that request, so no scan is needed.
+2. A shard stops waiting for the grant of a session as soon as that session waits for a reclaim itself. Before, it skipped
+   only the sessions that were waiting when the recall began. In both cases, a request can be refused while such a session holds space.
+3. A scan parses only the state of each thread. For 6,000 threads it takes about 180 ms of CPU time instead of 300 ms.
+
+The script ran on one core (`taskset`) of a machine with a load average of 55 to 180. It stops at 11 s.
+
+| Parts | Longest call of each run |
+|---|---|
+| None | 8.8 s, and three times over 11 s |
+| 2 | Over 11 s |
+| 1 and 3 | 7.7 s, and over 11 s |
+| All | 2.9, 3.2, 3.9, 4.0 and 8.5 s |
+
+`SpaceRequest.RefusedWriteReportsAWaitForItsOwnPages` tests the client's side of part 1, and
+`SpaceTest.RecallStopsWaitingForAHolderThatWaitsForSpace` tests part 2.
+
 ## Limit
 
-At a load average above 250, `data/full_file_system_starts_unbounded_threads.py` twice exceeded its limit of 11 s per call.
-It stops at that limit, so the full duration of those calls is unknown. Under less load, the longest call of a run took 4 to 11 s.
-
-Traces of such passing runs show the wait. A shard recalls space that the pages of a mount hold. Their drain often takes 1, 2 or 3 s,
-which are multiples of the interval of its stall probes. The mount returns the space only when the shard repeats its recall,
-up to 1 s later. A write needs two refusals before it fails, and so waits for several such rounds. No timeout bounds their sum.
+A page job that sleeps on the last page of a refused write still needs a probe: 1 s and two scans. A write needs two
+refusals before it fails, and so can wait for several probes. No timeout bounds their sum.
 
 ## Failed attempts
 
@@ -56,3 +76,6 @@ Each row has five runs of 40 s. Neither change was kept, because neither removes
 | None | 4.8 to 10.8 s |
 | Repeat the space recall every 250 ms | 5.3 to 7.1 s |
 | Probe a drain every 250 ms, which can also exhaust its restarts sooner | 4.9 to 6.3 s |
+
+Two more changes were rejected. With a timeout on the wait of a refused write, a timer would cause `ENOSPC`. A probe
+of its page job after 100 ms could take a job that is only slow for a stalled one, and then skip a dirty page.

@@ -5,8 +5,11 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
+#include <mutex>
 #include <sstream>
+#include <thread>
 
 #include "fuse/process/attribute_calls.h"
 
@@ -40,6 +43,22 @@ TEST(ThreadStatus, DescribesTheCallingThread) {
   EXPECT_EQ(status->parent_process_id, getppid());
   EXPECT_EQ(status->file_system_user_id, geteuid());
   EXPECT_TRUE(read_user_namespace(gettid()).is_own);
+}
+
+TEST(ThreadStatus, SleepingOrAbsentThreadIsNotRunnable) {
+  EXPECT_TRUE(is_thread_runnable(gettid()));
+  EXPECT_FALSE(is_thread_runnable(0));
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::atomic<pid_t> thread_id = 0;
+  const std::jthread thread([&] {
+    thread_id = gettid();
+    const std::scoped_lock thread_lock(mutex);
+  });
+  while (thread_id == 0 || is_thread_runnable(thread_id)) {
+    std::this_thread::yield();
+  }
+  lock.unlock();
 }
 
 CallTarget parse_call(int number, std::string_view arguments) {

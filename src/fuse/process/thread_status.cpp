@@ -105,6 +105,17 @@ std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
   return file ? std::optional(parse_thread_status(file)) : std::nullopt;
 }
 
+// The kernel escapes a newline in the name of the thread, which precedes its state.
+bool is_thread_runnable(pid_t thread_id) {
+  std::ifstream file = system::open_thread_file(thread_id, "status");
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with("State:")) {
+      return line.starts_with("State:\tR");
+    }
+  }
+  return false;
+}
+
 std::vector<pid_t> list_process_and_ancestors(pid_t thread_id) {
   std::vector<pid_t> process_ids;
   for (auto status = read_thread_status(thread_id); status;

@@ -34,6 +34,9 @@ struct ThreadStatus {
 [[nodiscard]] ThreadStatus parse_thread_status(std::istream& stream);
 // Returns nothing if the thread has exited, or is in another PID namespace (`thread_id` is 0).
 [[nodiscard]] std::optional<ThreadStatus> read_thread_status(pid_t thread_id);
+
+// Reads only ThreadStatus::is_runnable, for a scan of all threads. False if the thread is absent.
+[[nodiscard]] bool is_thread_runnable(pid_t thread_id);
 // Returns the process of the thread and its ancestors, or none if it cannot be inspected.
 [[nodiscard]] std::vector<pid_t> list_process_and_ancestors(pid_t thread_id);
 // False once the thread is exiting. Takes no lock of the thread.

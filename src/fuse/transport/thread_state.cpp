@@ -212,8 +212,7 @@ void wait_for_sleep_or_return(const std::vector<pid_t>& thread_ids,
   std::list<RunnableThread> threads;
   const bool is_all = thread_ids == std::vector{kAllThreads};
   for (const pid_t thread_id : is_all ? system::list_other_threads() : thread_ids) {
-    if (const std::optional<ThreadStatus> status = read_thread_status(thread_id);
-        status && status->is_runnable) {
+    if (is_thread_runnable(thread_id)) {
       threads.emplace_back(thread_id, is_all);
     }
   }
