@@ -31,6 +31,9 @@ The disk still stayed full in two of three runs, so neither change was kept.
 `tests/reproducers/operator/overwritten_small_files_fill_disk.py` failed in 8 of 8 runs before, and passed in 6 of 6
 with it. So did four runs at 95% usage, with one and four shards.
 
+The script once failed after its check, because a compaction deleted a table during its diagnostic `ls`. That listing, and a
+similar one in `deletion_frees_nothing_on_full_disk.py`, now tolerate deleted files. Neither is part of a verdict.
+
 ## Cost
 
 A large store on a nearly full disk can flush its write buffer once for each range.

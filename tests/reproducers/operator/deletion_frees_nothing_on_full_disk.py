@@ -34,15 +34,11 @@ def check_deletion(disk_path):
 
         def print_usage(label):
             data_directory = cluster.directory / "data/server-0"
-            sizes = {
-                suffix: sum(path.stat().st_size for path in data_directory.rglob(f"*.{suffix}"))
-                // MIB
-                for suffix in ("sst", "blob")
-            }
+            data_mib = run_command("du", "-sm", data_directory, check=False).stdout.split()[0]
             usage = shutil.disk_usage(mount_path)
             print(
                 f"{label}: df used={usage.used // MIB} of {usage.total // MIB}, disk "
-                f"free={shutil.disk_usage(disk_path).free // MIB}, {sizes} (MiB)"
+                f"free={shutil.disk_usage(disk_path).free // MIB}, data={data_mib} (MiB)"
             )
 
         for name in ("sources", "artifacts"):

@@ -59,7 +59,8 @@ def run_case():
         output = cluster.run_shell(
             f"rm {mount_path}/0/0 && {EPOCHFS} flush {mount_path} >/dev/null && echo flushed", 20
         )
-        print(run_command("ls", "-lR", disk_path).stdout, cluster.read_log("server-0")[-500:])
+        listing = run_command("ls", "-lR", disk_path, check=False)  # Compactions delete tables.
+        print(listing.stdout, cluster.read_log("server-0")[-500:])
         return "flushed", output
 
 
