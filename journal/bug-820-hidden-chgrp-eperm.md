@@ -1,6 +1,6 @@
 # Bug 820: a hidden caller gets a false `EPERM` from a change to its supplementary group
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -12,13 +12,18 @@ That happened after another mount's `chmod`, and for `fchown` also after the cal
 
 ## Cause
 
-By the code, `set_attributes` repeats the kernel's check while `has_access_changed` holds. `Caller::check_changes` takes
-unknown groups for no membership, whereas `check_access` returns `make_unconfirmed_error`.
+`set_attributes` repeats the kernel's check while `has_access_changed` holds, and took unknown groups for no membership.
 
-## Attempts
+## Fix
 
-None was made.
+The kernel has checked the membership, unless it took the new group for the object's current one. So its decision stands if it
+cannot have missed a change of that group. Otherwise the call restarts, as for other unknown groups. The owner is still checked again.
 
 ## Tests
 
-`tests/reproducers/permissions/hidden_group_member_cannot_change_group.py` is an expected failure.
+`tests/reproducers/permissions/hidden_group_member_cannot_change_group.py` failed in 5 of 5 runs before the fix, and passes.
+With `--remote-chgrp` it covers the restart.
+
+## Cost
+
+One flag per cached inode.

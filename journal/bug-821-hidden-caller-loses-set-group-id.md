@@ -1,6 +1,6 @@
 # Bug 821: a hidden caller's `cp -a`, ACL change or `chmod` drops the set-group-ID bit
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -12,13 +12,19 @@ and so had `chmod 2770` after another mount's `chmod`.
 
 ## Cause
 
-By the code, `Caller::may_keep_set_group_id` takes unknown groups for no membership. `change_acl` asks it for every access ACL, and
-`set_attributes` while `has_access_changed` holds, although the kernel has already decided that for a `chmod`.
+`Caller::may_keep_set_group_id` takes unknown groups for no membership. `change_acl` asked it for every access ACL, and
+`set_attributes` while `has_access_changed` held, although the kernel has already decided that for a `chmod`.
 
-## Attempts
+## Fix
 
-None was made. With `FUSE_SETXATTR_EXT` the kernel would send its decision for an ACL, as `FUSE_SETXATTR_ACL_KILL_SGID`.
+For unknown groups, both follow the kernel's decision, under the condition of [bug 820](bug-820-hidden-chgrp-eperm.md).
+The mount negotiates `FUSE_SETXATTR_EXT`, with which `fuse_set_acl` sends that decision.
 
 ## Tests
 
-`tests/reproducers/permissions/hidden_group_member_loses_set_group_id.py` is an expected failure.
+`tests/reproducers/permissions/hidden_group_member_loses_set_group_id.py` failed in 5 of 5 runs before the fix, and passes. It also
+checks that a caller without the group loses the bit.
+
+## Cost
+
+Each SETXATTR is moved by 8 bytes in its buffer, because libfuse 3.14 expects the shorter layout.

@@ -48,6 +48,7 @@ void compare_permissions(KernelInode& inode, const KernelAttributes& attributes)
   if (inode.are_permissions_confirmed) {
     inode.lost_access_mask = 0;
   }
+  inode.may_have_old_group |= attributes.group_id != inode.reported.group_id;
   inode.lost_access_mask |= get_lost_access_mask(inode.reported, attributes);
   inode.are_permissions_confirmed &= attributes.has_same_permissions(inode.reported);
 }

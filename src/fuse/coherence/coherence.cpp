@@ -208,7 +208,7 @@ void Coherence::forget_inode(InodeId inode_id, uint64_t lookup_count) {
     PROBE("fuse.inode_evicted_before_reply");
     inode->min_size_bytes = 0;
     inode->is_size_confirmed = inode->are_permissions_confirmed = false;
-    inode->has_attributes = true;
+    inode->has_attributes = inode->may_have_old_group = true;
     start_invalidation({{{inode_id, kAccessPosition}, {inode_id, kAccessPosition + 1}}}, [] {});
   }
 }

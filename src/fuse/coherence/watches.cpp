@@ -192,6 +192,7 @@ void Coherence::record_cancelled_change(const Request& request) {
   // Precedes the reply, because a call that waits for the lock of the inode runs right after it.
   if (KernelInode* inode = attributes_id == 0 ? nullptr : inodes_.find_inode(attributes_id)) {
     inode->are_permissions_confirmed = false;
+    inode->may_have_old_group = true;
     inode->lost_access_mask |= request.lost_access_mask;
     inode->access_sequence = last_sequence_;
     invalidate_attributes(attributes_id);

@@ -155,9 +155,13 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
     if (needs_check && has_access_changed(request, inode_id, *access)) {
       RETURN_IF_ERROR(confirm_owner_rights(request, inode_id, *access));
-      RETURN_IF_ERROR(caller.check_changes(*access, changes));
-      if ((field_mask & FUSE_SET_ATTR_MODE) != 0 && !caller.may_keep_set_group_id(*access)) {
-        *changes.mode &= ~S_ISGID;
+      RETURN_IF_ERROR(recheck_changes(request, inode_id, *access, changes));
+      if (changes.mode && (*changes.mode & S_ISGID) != 0) {
+        ASSIGN_OR_RETURN(const bool is_kept, may_keep_set_group_id(request, inode_id, *access,
+                                                                   /*is_kept_by_kernel=*/true));
+        if (!is_kept) {
+          *changes.mode &= ~S_ISGID;
+        }
       }
     }
     bool clears_bits = access->type() != proto::FILE_TYPE_DIRECTORY &&

@@ -12,6 +12,7 @@
 #include "fuse/handlers/locator_requests.h"
 #include "fuse/handlers/path_rechecks.h"
 #include "fuse/handlers/write_announcer.h"
+#include "fuse/transport/kernel_protocol.h"
 #include "model/attribute_namespace.h"
 #include "model/credential_rights.h"
 #include "model/posix_acl.h"
@@ -119,7 +120,8 @@ Result<void> apply_changes(FuseRequest& request, client::Operation& operation, I
 
 // An access ACL also sets the mode, and is stored only if it says more than that.
 Result<void> change_acl(FuseRequest& request, client::Operation& operation, InodeId inode_id,
-                        const std::string& name, const std::optional<std::string>& value) {
+                        const std::string& name, const std::optional<std::string>& value,
+                        int flags) {
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
   if (has_access_changed(request, inode_id, *access)) {
     RETURN_IF_ERROR(confirm_owner_rights(request, inode_id, *access));
@@ -136,8 +138,13 @@ Result<void> change_acl(FuseRequest& request, client::Operation& operation, Inod
     }
     if (name == kAccessAclName) {
       changes.mode = (access->mode() & ~ACCESSPERMS) | acl.get_mode_bits();
-      if ((*changes.mode & S_ISGID) != 0 && !request.caller.may_keep_set_group_id(*access)) {
-        *changes.mode &= ~S_ISGID;
+      if ((*changes.mode & S_ISGID) != 0) {
+        ASSIGN_OR_RETURN(
+            const bool is_kept,
+            may_keep_set_group_id(request, inode_id, *access, (flags & kKeepSetGroupIdFlag) != 0));
+        if (!is_kept) {
+          *changes.mode &= ~S_ISGID;
+        }
       }
     }
   }
@@ -173,9 +180,9 @@ void change_attribute(fuse_req_t handle, InodeId inode_id, const char* raw_name,
     return request;
   };
   if (is_acl_name(raw_name)) {
-    const auto body = [inode_id, name = std::string(raw_name), value = std::move(value)](
+    const auto body = [inode_id, flags, name = std::string(raw_name), value = std::move(value)](
                           FuseRequest& request, client::Operation& operation) {
-      return change_acl(request, operation, inode_id, name, value);
+      return change_acl(request, operation, inode_id, name, value, flags);
     };
     adapter.run_after_write_back(adapter.get_coherence().get_range_below_inode(inode_id),
                                  make_request(body));

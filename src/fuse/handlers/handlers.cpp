@@ -29,6 +29,18 @@ bool must_strip_set_group_id(const FuseRequest& request, InodeId parent_id,
          has_access_changed(request, parent_id, parent);
 }
 
+// Whether the kernel's checks for the request have used the group of `access`.
+bool is_kernel_group_current(const FuseRequest& request, InodeId inode_id,
+                             const proto::Access& access) {
+  if (!has_access_changed(request, inode_id, access)) {
+    return true;
+  }
+  const KernelInode* inode =
+      get_adapter(request.handle).get_coherence().get_inodes().find_inode(inode_id);
+  return inode != nullptr && inode->is_reported && !inode->may_have_old_group &&
+         inode->reported.group_id == access.group_id();
+}
+
 // Whether `access` grants `mask` to every caller that has passed the kernel's check.
 bool is_kernel_check_valid(const FuseRequest& request, InodeId inode_id,
                            const proto::Access& access, uint32_t mask) {
@@ -90,6 +102,31 @@ Result<void> recheck_access(const FuseRequest& request, client::Operation& opera
   }
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
   return check_changed_access(request, inode_id, *access, mask);
+}
+
+Result<void> recheck_changes(const FuseRequest& request, InodeId inode_id,
+                             const proto::Access& access, client::AttributeChanges changes) {
+  const Caller& caller = request.caller;
+  if (!changes.group_id || *changes.group_id == access.group_id() ||
+      !caller.is_membership_unknown(*changes.group_id)) {
+    return caller.check_changes(access, changes);
+  }
+  // The kernel has checked the membership, unless it took the new group for the current one.
+  changes.group_id = access.group_id();
+  RETURN_IF_ERROR(caller.check_changes(access, changes));
+  return is_kernel_group_current(request, inode_id, access) ? Result<void>()
+                                                            : caller.make_unconfirmed_error();
+}
+
+Result<bool> may_keep_set_group_id(const FuseRequest& request, InodeId inode_id,
+                                   const proto::Access& access, bool is_kept_by_kernel) {
+  if (!request.caller.is_membership_unknown(access.group_id())) {
+    return request.caller.may_keep_set_group_id(access);
+  }
+  if (!is_kernel_group_current(request, inode_id, access)) {
+    return request.caller.make_unconfirmed_error();
+  }
+  return is_kept_by_kernel;
 }
 
 Result<void> confirm_owner_rights(const FuseRequest& request, InodeId inode_id,

@@ -37,6 +37,15 @@ void disable_open_requests(fuse_lowlevel_ops& operations);
 [[nodiscard]] Result<void> recheck_access(const FuseRequest& request, client::Operation& operation,
                                           InodeId inode_id, uint32_t mask);
 
+// Like the functions of Caller. If the caller's groups are unknown, these follow the kernel's
+// decision, and fail if that may rest on an outdated group of the object.
+[[nodiscard]] Result<void> recheck_changes(const FuseRequest& request, InodeId inode_id,
+                                           const proto::Access& access,
+                                           client::AttributeChanges changes);
+[[nodiscard]] Result<bool> may_keep_set_group_id(const FuseRequest& request, InodeId inode_id,
+                                                 const proto::Access& access,
+                                                 bool is_kept_by_kernel);
+
 // Fails if the kernel may have taken the caller for the owner, and its capabilities are unknown.
 [[nodiscard]] Result<void> confirm_owner_rights(const FuseRequest& request, InodeId inode_id,
                                                 const proto::Access& access);

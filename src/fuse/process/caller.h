@@ -63,6 +63,10 @@ class Caller {
   // False if the thread is in another PID namespace, or if the kernel acts for it with other
   // credentials, as overlayfs does.
   [[nodiscard]] bool is_inspectable() const { return get_thread_status().has_value(); }
+  // True if only the kernel can tell whether this unprivileged caller has the group.
+  [[nodiscard]] bool is_membership_unknown(uint32_t group_id) const {
+    return group_id != group_id_ && !is_root() && !is_inspectable();
+  }
 
   // Returns the set-id bits of `access` that a write, truncation or chown by this caller removes.
   [[nodiscard]] uint32_t get_set_id_bits_to_clear(const proto::Access& access) const;

@@ -66,12 +66,30 @@ void write_parts(int descriptor, std::span<const iovec> parts) {
 void add_init_flags(const char* request, std::span<iovec> reply_parts) {
   if (reply_parts.size() == 2) {
     static_cast<fuse_init_out*>(reply_parts[1].iov_base)->flags |=
-        load_arguments<fuse_init_in>(request).flags & (FUSE_HANDLE_KILLPRIV | FUSE_PARALLEL_DIROPS);
+        load_arguments<fuse_init_in>(request).flags &
+        (FUSE_HANDLE_KILLPRIV | FUSE_PARALLEL_DIROPS | FUSE_SETXATTR_EXT);
     if (offers_direct_mappings(request)) {
       static_cast<fuse_init_out*>(reply_parts[1].iov_base)->flags |= FUSE_INIT_EXT;
       static_cast<fuse_init_out*>(reply_parts[1].iov_base)->flags2 |= kDirectMappingsFlag;
     }
   }
+}
+
+// Removes the fields of FUSE_SETXATTR_EXT, if the request has them. Returns its new size.
+uint32_t translate_setxattr(char* request, uint32_t size_bytes) {
+  constexpr uint32_t kNameOffset = sizeof(fuse_in_header) + FUSE_COMPAT_SETXATTR_IN_SIZE;
+  constexpr uint32_t kExtensionBytes = sizeof(fuse_setxattr_in) - FUSE_COMPAT_SETXATTR_IN_SIZE;
+  auto arguments = load_arguments<fuse_setxattr_in>(request);
+  char* const name = request + kNameOffset;
+  if (size_bytes == kNameOffset + std::strlen(name) + 1 + arguments.size) {
+    return size_bytes;
+  }
+  if ((arguments.setxattr_flags & FUSE_SETXATTR_ACL_KILL_SGID) == 0) {
+    arguments.flags |= kKeepSetGroupIdFlag;
+  }
+  std::memcpy(request + sizeof(fuse_in_header), &arguments, FUSE_COMPAT_SETXATTR_IN_SIZE);
+  std::memmove(name, name + kExtensionBytes, size_bytes - kNameOffset - kExtensionBytes);
+  return size_bytes - kExtensionBytes;
 }
 
 }  // namespace
@@ -155,6 +173,9 @@ size_t DispatchScope::translate_request(uint64_t root_id) {
     header.nodeid = FUSE_ROOT_ID;
     header.len = sizeof(header) + sizeof(fuse_fsync_in);
     std::memset(buffer_ + sizeof(header), 0, sizeof(fuse_fsync_in));
+  }
+  if (header.opcode == FUSE_SETXATTR) {
+    header.len = translate_setxattr(buffer_, header.len);
   }
   if (header.nodeid == FUSE_ROOT_ID) {
     header.nodeid = root_id;

@@ -22,6 +22,9 @@ namespace epochfs::fuse {
 // Holds the largest WRITE that libfuse negotiates.
 inline constexpr size_t kRequestBufferBytes = kMiB + 4 * kKiB;
 
+// Added to the flags of a SETXATTR unless the kernel asks to clear the set-group-ID bit.
+inline constexpr int kKeepSetGroupIdFlag = 1 << 30;
+
 // The default INIT handler.
 void negotiate_capabilities(void* context, fuse_conn_info* connection);
 
@@ -55,8 +58,8 @@ class DispatchScope {
   // Writes and clears them. `reply_writers` is optional.
   void write_replies(ReplyWriters* reply_writers);
 
-  // Turns a SYNCFS or DESTROY into an FSYNCDIR, and FUSE_ROOT_ID into `root_id`. Returns the size
-  // of the request.
+  // Turns a SYNCFS or DESTROY into an FSYNCDIR, and FUSE_ROOT_ID into `root_id`. Gives a SETXATTR
+  // the layout that libfuse expects. Returns the size of the request.
   size_t translate_request(uint64_t root_id);
   [[nodiscard]] uint32_t get_opcode() const;
   // Fails the request with ENOTCONN, unless it takes no reply.

@@ -2,12 +2,14 @@
 
 Trigger: no fault. The daemon of mount 1 runs in a new PID namespace. Mount 0 changes the mode of a
 directory, or the caller sets an ACL on its open file. The caller then changes that object's group.
-Expected: both calls succeed.
+Expected: both calls succeed. A group that the caller lacks gives EPERM.
 Control: the daemon stays in the caller's PID namespace.
+With --remote-chgrp mount 0 also changes the group of the directory.
 """
 
 import os
 import struct
+import sys
 
 from support.cluster import start_cluster
 from support.runner import IS_CONTROL, run_reproducer
@@ -35,7 +37,10 @@ def run_case():
         user = cluster.start_user_process(USER_ID, [GROUP_ID])
         user.run_call(os.mkdir, cluster.get_path(1, "directory"))
         os.chmod(cluster.get_path(0, "directory"), 0o750)
-        return ["OK", "OK"], [
+        if "--remote-chgrp" in sys.argv:
+            os.chown(cluster.get_path(0, "directory"), -1, GROUP_ID + 2)
+        return ["EPERM", "OK", "OK"], [
+            user.run_call(os.chown, cluster.get_path(1, "directory"), -1, GROUP_ID + 1),
             user.run_call(os.chown, cluster.get_path(1, "directory"), -1, GROUP_ID),
             user.run_call(set_acl_and_group, cluster.get_path(1, "file")),
         ]

@@ -3,7 +3,8 @@
 Trigger: no fault. The daemon of mount 1 runs in a new PID namespace, and the directory has a
 supplementary group of the caller. The caller copies it with `cp -a`, which sets an ACL. It also
 calls chmod after mount 0 has changed the mode.
-Expected: both directories have mode 2770, and a new file in the copy gets that group.
+Expected: both directories have mode 2770, and a new file in the copy gets that group. Without
+that group, the same calls clear the bit.
 Control: the daemon stays in the caller's PID namespace.
 """
 
@@ -34,7 +35,18 @@ def run_case():
         assert user.run_call(os.mknod, f"{copy_path}/file") == "OK"
         os.chmod(cluster.get_path(0, "source"), 0o2750)
         assert user.run_call(os.chmod, source_path, 0o2770) == "OK"
-        return ["0o42770", "0o42770", GROUP_ID], [
+        nonmember = cluster.start_user_process(USER_ID)
+        for name in ("acl", "mode"):
+            os.mkdir(cluster.get_path(0, name))
+            os.chown(cluster.get_path(0, name), USER_ID, GROUP_ID)
+            os.stat(cluster.get_path(1, name))
+            os.chmod(cluster.get_path(0, name), 0o2750)
+        command = ["setfacl", "-m", "u:0:r", cluster.get_path(1, "acl")]
+        assert nonmember.run_call(subprocess.call, command) == 0
+        assert nonmember.run_call(os.chmod, cluster.get_path(1, "mode"), 0o2770) == "OK"
+        return ["0o40750", "0o40770", "0o42770", "0o42770", GROUP_ID], [
+            oct(os.stat(cluster.get_path(0, "acl")).st_mode),
+            oct(os.stat(cluster.get_path(0, "mode")).st_mode),
             oct(os.stat(cluster.get_path(0, "source")).st_mode),
             oct(os.stat(cluster.get_path(0, "copy")).st_mode),
             os.stat(cluster.get_path(0, "copy/file")).st_gid,
