@@ -1,0 +1,24 @@
+# Bug 833: a silent server delays a client's revocation
+
+Status: open.
+
+Found by an independent tester (a model).
+
+## Symptom
+
+One of three servers is paused, and server credentials were revoked earlier. After the start of `credential revoke`, the
+client's mount keeps saving: for over 20 s with 12 such credentials, and over 45 s with 20.
+
+## Cause
+
+Before it sends anything, `revoke_credential` calls `check_no_server_uses` once for each revoked server credential. Each
+call waits about 3 s for the silent server.
+
+## Attempts
+
+None.
+
+## Tests
+
+`tests/reproducers/operator/silent_server_delays_client_revocation.py` showed it in 3 of 3 runs.
+The control passed in 3 of 3.
