@@ -1,6 +1,6 @@
 # Bug 830: a repeated init keeps the old cluster file of added servers
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -14,11 +14,15 @@ that needs both servers hangs. By the code, `lease`, `capacity` and `rebuild_del
 
 `list_bundles` in `cli/init_command.cpp` covers only the nodes of the cluster file.
 
-## Attempts
+## Fix
 
-None.
+`init` also replaces `cluster.toml` in each other server or edge directory whose options have `--listen`, and prints its path.
 
 ## Tests
 
 `tests/reproducers/operator/init_skips_added_server.py` showed it in 3 of 3 runs.
-The control passed in 3 of 3.
+The control passed in 3 of 3. The script passes with the fix.
+
+## Cost
+
+`init` contacts no machine, so it also lists the added nodes that were removed since.

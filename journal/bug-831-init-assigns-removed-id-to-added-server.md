@@ -1,6 +1,6 @@
 # Bug 831: a repeated init assigns a removed server's directory to an added server
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -14,11 +14,16 @@ directory belongs to another node". `init` also replaces the removed server's re
 
 `write_node_bundles` takes a new address for the same server, although `server-1/address` has that address.
 
-## Attempts
+## Fix
 
-None.
+`init` skips a server of the cluster file whose address is in the `address` file of an added server, and says so.
 
 ## Tests
 
 `tests/reproducers/operator/init_assigns_removed_id_to_added_server.py` showed it in 3 of 3 runs.
-The control passed in 3 of 3.
+The control passed in 3 of 3. The script passes with the fix.
+
+## Cost
+
+If a bootstrap server takes the address of a former added server, that directory must be deleted first; the message says so.
+A directory without an `address` file is not recognized. A repeated `add-server --setup` writes that file.

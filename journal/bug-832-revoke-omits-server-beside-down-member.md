@@ -1,6 +1,6 @@
 # Bug 832: credential revoke omits the revocations of servers while a member is down
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -14,11 +14,16 @@ that member has returned. `credential list` shows it as valid.
 
 `revoke_credential` drops a recorded id on any error of `check_no_server_uses`, which includes an unreachable member.
 
-## Attempts
+## Fix
 
-None.
+`repeat_server_revocations` sends the recorded server ids that the cluster lacks. The command fails if a member uses one or
+does not answer. The requested id is revoked before that.
 
 ## Tests
 
 `tests/reproducers/operator/revoke_omits_server_beside_down_member.py` showed it in 3 of 3 runs.
-The control passed in 3 of 3.
+The control passed in 3 of 3. The script passes with the fix.
+
+## Cost
+
+After such a restore, each `credential revoke` exits with 1 until every member answers with a valid credential.

@@ -1,6 +1,6 @@
 # Bug 835: a repeated import keeps a hard link that the source has split
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -14,11 +14,15 @@ the source, as after `cp -al`. A repeated import succeeds and leaves the names l
 `is_finished_copy` detects a split only by `link_count <= st_nlink`, and `st_nlink` counts outside links. Nothing keeps
 two source files from reusing one copy.
 
-## Attempts
+## Fix
 
-None.
+Only the first source file may reuse a copy that has several names. Each other one is copied again.
 
 ## Tests
 
 `tests/reproducers/operator/repeated_import_keeps_removed_hard_link.py` showed it in 3 of 3 runs.
-The control passed in 3 of 3.
+The control passed in 3 of 3. The script passes with the fix.
+
+## Cost
+
+A repeated import keeps one inode id in memory for each reused copy with several names.

@@ -213,6 +213,7 @@ Result<proto::Message> AdminConnection::send_request(client::ShardLinkOptions op
 
 Result<void> AdminConnection::run_operation(
     std::function<Result<void>(client::Operation&)> attempt) {
+  RETURN_IF_ERROR(check_session());
   std::promise<Result<void>> promise;
   std::future<Result<void>> future = promise.get_future();
   client::Client::OperationId operation_id = 0;
@@ -220,10 +221,12 @@ Result<void> AdminConnection::run_operation(
     if (client_ == nullptr) {
       // Only a disk cache can make it fail.
       client_ =
-          client::make_client(runtime_,
-                              {.server_addresses = list_unremoved_server_addresses(cluster_map_),
-                               .client_name = "admin"},
-                              {})
+          client::make_client(
+              runtime_,
+              {.server_addresses = list_unremoved_server_addresses(cluster_map_),
+               .client_name = "admin"},
+              {.on_session_opened = [this](SessionId) { session_refusal_.reset(); },
+               .on_session_refused = [this](const Error& error) { session_refusal_ = error; }})
               .value();
     }
     operation_id = client_->run_operation([&](client::Operation& operation) {
@@ -235,7 +238,15 @@ Result<void> AdminConnection::run_operation(
   });
   bool is_cancelled = false;
   future.wait_for(kTimeout);
-  runtime_.run_serialized([&] { is_cancelled = client_->cancel_operation(operation_id); });
+  runtime_.run_serialized([&] {
+    is_cancelled = client_->cancel_operation(operation_id);
+    // A refusal counts only after kTimeout, because it is transient at the end of an upgrade.
+    if (is_cancelled && session_refusal_) {
+      session_result_ = make_error(session_refusal_->code, "the servers refused a session: {}",
+                                   session_refusal_->message);
+    }
+  });
+  RETURN_IF_ERROR(check_session());
   if (is_cancelled) {
     return make_error(std::errc::timed_out, "a read of the file system timed out");
   }

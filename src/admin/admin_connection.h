@@ -46,6 +46,9 @@ class AdminConnection {
   [[nodiscard]] bool is_server_answering(ServerId server_id);
   // Runs `attempt` until it returns anything but kWouldBlock. The first call opens a session.
   Result<void> run_operation(std::function<Result<void>(client::Operation&)> attempt);
+  // Fails once a run_operation has timed out because the servers refuse the session. Each later
+  // run_operation returns that error immediately.
+  [[nodiscard]] Result<void> check_session() const { return session_result_; }
 
  private:
   AdminConnection(proto::ClusterMap cluster_map, std::unique_ptr<net::NetworkNode> network);
@@ -58,6 +61,8 @@ class AdminConnection {
   proto::ClusterMap cluster_map_;
   std::unique_ptr<net::NetworkNode> network_;
   net::ThreadedRuntime& runtime_;
+  std::optional<Error> session_refusal_;  // Accessed only in tasks of `runtime_`.
+  Result<void> session_result_;
   std::unique_ptr<client::Client> client_;
 };
 

@@ -75,6 +75,32 @@ Result<void> wait_for_revocation(AdminConnection& connection, uint64_t credentia
   return {};
 }
 
+Result<void> repeat_server_revocations(AdminConnection& connection,
+                                       const std::set<uint64_t>& credential_ids) {
+  Result<void> result;
+  std::set<uint64_t> unused_ids;
+  for (const uint64_t credential_id : credential_ids) {
+    // A restored cluster may have regained a server that was removed after the backup.
+    const Result<void> check_result = check_no_server_uses(connection, credential_id);
+    if (check_result) {
+      unused_ids.insert(credential_id);
+      continue;
+    }
+    result = make_error(check_result.error().code,
+                        "the cluster lacks the earlier revocation of ID {} until a repeat of this "
+                        "command succeeds: {}",
+                        credential_id, check_result.error().message);
+    if (check_result.error().code != std::errc::device_or_resource_busy) {
+      break;  // An unreachable member fails every further check too.
+    }
+  }
+  if (!unused_ids.empty()) {
+    RETURN_IF_ERROR(send_revocations(connection, unused_ids));
+    RETURN_IF_ERROR(wait_for_revocation(connection, *unused_ids.begin()));
+  }
+  return result;
+}
+
 std::set<ServerId> find_revoked_servers(AdminConnection& connection,
                                         const std::set<ServerId>& server_ids) {
   std::set<ServerId> revoked_ids;

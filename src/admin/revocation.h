@@ -18,6 +18,10 @@ namespace epochfs::admin {
 // Returns once each server that answers has stored the revocation.
 [[nodiscard]] Result<void> wait_for_revocation(AdminConnection& connection, uint64_t credential_id);
 
+// Revokes those of `credential_ids` that pass check_no_server_uses. Fails if any does not.
+[[nodiscard]] Result<void> repeat_server_revocations(AdminConnection& connection,
+                                                     const std::set<uint64_t>& credential_ids);
+
 // Returns those of `server_ids` whose credential another of them lists as revoked.
 [[nodiscard]] std::set<ServerId> find_revoked_servers(AdminConnection& connection,
                                                       const std::set<ServerId>& server_ids);

@@ -110,6 +110,10 @@ Result<void> export_session(admin::AdminConnection& connection, const AdminOptio
                epochs.epoch_count, summary.change_count, summary.complete_file_count,
                summary.partial_file_count);
   }
+  if (const Result<void> result = connection.check_session(); !result) {
+    return make_error(result.error().code, "the export lacks committed paths and data: {}",
+                      result.error().message);
+  }
   if (!epochs.is_complete) {
     return make_error(
         std::errc::timed_out,

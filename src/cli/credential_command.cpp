@@ -182,18 +182,19 @@ Result<void> revoke_credential(const RevokeOptions& options) {
           "servers of version 0.1.0 ignore the revocation of an edge; upgrade them first");
     }
   }
-  // A cluster that was restored onto other machines lacks the earlier revocations. It may have
-  // regained a server that was removed after the backup.
+  // A cluster that was restored onto other machines lacks the earlier revocations. Those of
+  // servers are sent last, because they need an answer from every member.
   std::set<uint64_t> revoked_ids = list_revoked_ids(authority, credentials);
+  std::set<uint64_t> server_credential_ids;
   for (const proto::Credential& credential : credentials) {
     if (credential.role() == proto::ROLE_SERVER &&
-        revoked_ids.contains(credential.credential_id()) &&
-        !admin::check_no_server_uses(*connection, credential.credential_id())) {
-      revoked_ids.erase(credential.credential_id());
+        revoked_ids.erase(credential.credential_id()) != 0) {
+      server_credential_ids.insert(credential.credential_id());
     }
   }
   revoked_ids.insert(options.credential_id);
-  RETURN_IF_ERROR(admin::send_revocations(*connection, revoked_ids));
+  ASSIGN_OR_RETURN(const std::set<uint64_t> stored_ids,
+                   admin::send_revocations(*connection, revoked_ids));
   RETURN_IF_ERROR(authority.record_revocation(options.credential_id));
   if (revoked->role() == proto::ROLE_SERVER) {
     if (const auto result =
@@ -207,7 +208,8 @@ Result<void> revoke_credential(const RevokeOptions& options) {
   }
   RETURN_IF_ERROR(admin::wait_for_revocation(*connection, options.credential_id));
   fmt::print("Revoked credential {} of {:?}.\n", options.credential_id, revoked->name());
-  return {};
+  std::erase_if(server_credential_ids, [&](uint64_t id) { return stored_ids.contains(id); });
+  return admin::repeat_server_revocations(*connection, server_credential_ids);
 }
 
 void add_directory_argument(CLI::App& command, std::string& directory) {

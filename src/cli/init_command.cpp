@@ -1,9 +1,11 @@
+#include <algorithm>
 #include <filesystem>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "admin/node_bundle.h"
+#include "base/whole_file.h"
 #include "cli/command.h"
 #include "config/cluster_config.h"
 
@@ -32,11 +34,60 @@ std::vector<admin::NodeBundle> list_bundles(const proto::ClusterMap& map) {
   return bundles;
 }
 
+// Returns the node directories that `--setup` has written. Their nodes are not in `bundles`, and
+// take their addresses from --listen.
+Result<std::vector<fs::path>> list_added_node_paths(const fs::path& directory,
+                                                    const std::vector<admin::NodeBundle>& bundles) {
+  std::vector<fs::path> paths;
+  if (!fs::is_directory(directory)) {
+    return paths;
+  }
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    const std::string name = entry.path().filename();
+    if ((name.starts_with("server-") || name.starts_with("edge-")) &&
+        std::ranges::count(bundles, name, &admin::NodeBundle::name) == 0 &&
+        fs::exists(entry.path() / "options")) {
+      ASSIGN_OR_RETURN(const std::string options_text, read_whole_file(entry.path() / "options"));
+      if (options_text.find("--listen") != std::string::npos) {
+        paths.push_back(entry.path());
+      }
+    }
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+// The entry of a removed server in `servers` may have the address of an added one.
+void erase_replaced_servers(std::vector<admin::NodeBundle>& bundles, const fs::path& added_path) {
+  const std::string address_line = read_whole_file(added_path / "address").value_or("");
+  std::erase_if(bundles, [&](const admin::NodeBundle& bundle) {
+    if (bundle.role != proto::ROLE_SERVER || bundle.address + '\n' != address_line) {
+      return false;
+    }
+    fmt::print(
+        "Skipped {}, because {} is the address in {}/. If that added server is no longer a member, "
+        "delete its directory and repeat the command.\n",
+        bundle.name, bundle.address, added_path.string());
+    return true;
+  });
+}
+
 Result<void> initialize_cluster(const InitOptions& options) {
   ASSIGN_OR_RETURN(const config::ClusterConfig config,
                    config::load_cluster_config(options.config_path));
-  RETURN_IF_ERROR(admin::write_node_bundles(options.directory, options.config_path,
-                                            list_bundles(config.cluster_map)));
+  std::vector<admin::NodeBundle> bundles = list_bundles(config.cluster_map);
+  ASSIGN_OR_RETURN(const std::vector<fs::path> added_paths,
+                   list_added_node_paths(options.directory, bundles));
+  for (const fs::path& path : added_paths) {
+    erase_replaced_servers(bundles, path);
+  }
+  RETURN_IF_ERROR(admin::write_node_bundles(options.directory, options.config_path, bundles));
+  ASSIGN_OR_RETURN(const std::string config_text, read_whole_file(options.config_path));
+  for (const fs::path& path : added_paths) {
+    RETURN_IF_ERROR(replace_file(path / "cluster.toml", config_text));
+    fmt::print("Copy {} to that added node, unless it was removed.\n",
+               (path / "cluster.toml").string());
+  }
   fmt::print("{} is a client credential that may act as root.\n",
              (options.directory / "admin.pem").string());
   return {};

@@ -116,7 +116,8 @@ Result<void> EntryImporter::import_file(const std::shared_ptr<TargetDirectory>& 
   }
   ASSIGN_OR_RETURN(const std::optional<TargetObject> existing, find_existing(*parent, name));
   ImportState::Copy copy;
-  if (existing && is_finished_copy(*existing, source)) {
+  if (existing && is_finished_copy(*existing, source) &&
+      (existing->link_count <= 1 || state_.claim_existing_copy(existing->inode_id))) {
     state_.count_entry(/*is_copied=*/false);
     copy = {.inode_id = existing->inode_id, .is_reused = true};
   } else {

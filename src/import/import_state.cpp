@@ -22,6 +22,11 @@ Result<bool> ImportState::claim_file(const PendingLink& link, size_t worker_inde
   return is_first;
 }
 
+bool ImportState::claim_existing_copy(InodeId inode_id) {
+  const std::scoped_lock lock(mutex_);
+  return reused_inode_ids_.insert(inode_id).second;
+}
+
 void ImportState::record_copy(const PendingLink& link, Copy copy) {
   const std::scoped_lock lock(mutex_);
   Claim& claim = claims_[link.key];

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <atomic>
 #include <ctime>
@@ -67,6 +68,8 @@ class ImportState {
   // later creates the further names, because its session holds the lease on the copy. Fails if
   // `link` may name another file than the first name did.
   [[nodiscard]] Result<bool> claim_file(const PendingLink& link, size_t worker_index);
+  // Returns false if another source file already reuses the copy `inode_id`.
+  [[nodiscard]] bool claim_existing_copy(InodeId inode_id);
   // A reused copy may be replaced later, so its first name becomes a pending link too.
   void record_copy(const PendingLink& link, Copy copy);
   [[nodiscard]] Copy find_copy(const FileKey& key);
@@ -107,6 +110,7 @@ class ImportState {
   std::atomic<uint64_t> failure_count_ = 0;
   std::mutex mutex_;
   absl::flat_hash_map<FileKey, Claim> claims_;
+  absl::flat_hash_set<InodeId> reused_inode_ids_;  // Only of copies with several names.
   std::vector<DeferredAccess> deferred_accesses_;
   std::set<std::string> different_paths_;  // Each ends with a slash.
   std::vector<std::vector<PendingLink>> links_by_worker_;
