@@ -248,6 +248,11 @@ AttributeReply Coherence::make_setattr_reply(const Request& request,
       resize.attributes = inode->reported;
       resize.keeps_size =
           !request.is_truncation && view.is_status_leased && inode->is_size_confirmed;
+      // prepare_setattr has ended the announcement, but the write has yet to change the pages.
+      if (request.may_precede_write && inode->mappable_count != 0) {
+        record_announcement(request, view.inode_id, inode->reported.size_bytes,
+                            request.precedes_misplaced_append);
+      }
       if (!view.is_status_leased || request.thread_id == 0) {
         watch_locked_resize(view.inode_id);  // No recall or later request may end it.
       }

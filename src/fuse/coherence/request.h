@@ -37,6 +37,8 @@ struct RequestArguments {
   ByteRange range;      // Of a READ or WRITE.
   // A SETATTR with a size. The kernel sends no write-back until it has applied the reply.
   bool is_truncation = false;
+  // An empty SETATTR. A write sends one after its announcement if it removes privileges.
+  bool may_precede_write = false;
 };
 
 // A part of a write-back that a hole punch may have overtaken.
@@ -111,6 +113,8 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   bool may_be_misplaced = false;      // That call may append at an outdated size.
   bool needs_current_offset = false;  // It must then be refused.
   uint8_t page_drop_count = 0;        // See exclude_readers.
+  // This empty SETATTR has ended the announcement of an append at an outdated size.
+  bool precedes_misplaced_append = false;
   bool is_classified = false;
   bool has_passed_fence = false;
   bool has_claimed_restart = false;

@@ -26,6 +26,10 @@ Result<void> Coherence::prepare_setattr(Request& request, client::Operation& ope
   if (inode->open_count == 0 && request.thread_id != 0) {
     return {};
   }
+  if (const auto write = announced_writes_.find(inode_id);
+      request.may_precede_write && write != announced_writes_.end()) {
+    request.precedes_misplaced_append |= write->second.is_misplaced;
+  }
   record_lock_holder(request, inode_id);
   return confirm_size(request, operation, inode_id);
 }

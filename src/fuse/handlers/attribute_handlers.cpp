@@ -211,7 +211,8 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* attribu
         return set_attributes(current, operation, inode_id, changes, field_mask, file_handle);
       },
       {.file_id = changes.size_bytes ? inode_id : 0,
-       .is_truncation = changes.size_bytes.has_value()});
+       .is_truncation = changes.size_bytes.has_value(),
+       .may_precede_write = field_mask == 0});
   // A truncation suspends the write-back of the file, so it must not wait for one.
   if (changes.size_bytes) {
     adapter.get_runner().run_request(request);
