@@ -67,7 +67,12 @@ std::optional<KernelAttributes> refresh_cached_attributes(FileDescriptor descrip
   // That waits for each pending READ, which in turn waits for this function.
   const auto is_revoked = std::make_shared<std::atomic<bool>>(false);
   const auto call = std::make_shared<std::packaged_task<void()>>([file, is_revoked] {
-    *is_revoked = read_status(file->get(), AT_STATX_FORCE_SYNC).stx_mask == 0 && errno == EIO;
+    // The kernel stores all attributes for any mask. With STATX_SIZE, Linux 7.3 can also wait for
+    // an extending write, whose WRITE waits for this function.
+    struct statx status{};
+    *is_revoked = statx(file->get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC,
+                        STATX_BASIC_STATS & ~STATX_SIZE, &status) != 0 &&
+                  errno == EIO;
   });
   const std::shared_future<void> result = call->get_future();
   start_required_thread([call](const auto&) { (*call)(); }).detach();
