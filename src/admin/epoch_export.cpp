@@ -14,6 +14,7 @@
 #include "model/block_set.h"
 #include "model/data_version.h"
 #include "model/file_allocation.h"
+#include "model/limits.h"
 #include "storage/file.h"
 
 namespace epochfs::admin {
@@ -57,6 +58,75 @@ json list_erased_ranges(const proto::ObjectChange& change) {
   return ranges;
 }
 
+Result<client::InodeView> get_base_attributes(client::Operation& operation,
+                                              const proto::ObjectChange& change) {
+  ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(change.inode_id()));
+  if (!google::protobuf::util::MessageDifferencer::Equals(view.status->version(),
+                                                          change.expected_version())) {
+    return make_error(std::errc::invalid_argument, "the file has another version");
+  }
+  return view;
+}
+
+// Finds the holes of the file version that a change modifies. Its status lists only kMaxHoleCount.
+class HoleScanner {
+ public:
+  HoleScanner(AdminConnection& connection, const proto::ObjectChange& change)
+      : connection_(connection), change_(change) {}
+
+  // Returns the first offset from `offset` on that may have data, or at least `end_offset`.
+  // `offset` must not decrease between calls.
+  uint64_t skip_holes(uint64_t offset, uint64_t end_offset) {
+    while (offset < end_offset) {
+      const uint64_t index = offset / kBlockBytes;
+      if (index >= end_index_ && !list_blocks(index)) {
+        break;
+      }
+      if (const auto next = std::ranges::lower_bound(stored_indexes_, index);
+          next != stored_indexes_.end()) {
+        return std::max(offset, *next * kBlockBytes);
+      }
+      offset = end_index_ * kBlockBytes;
+    }
+    return offset;
+  }
+
+ private:
+  static constexpr uint32_t kMinBlockCount = kMaxReadBytes / kBlockBytes;
+  // Bounds the work of a request whose range is full of short blocks.
+  static constexpr uint32_t kMaxBlockCount = 32768;
+
+  // Adapts the size of the range to the density of the file.
+  Result<void> list_blocks(uint64_t first_index) {
+    std::vector<uint64_t> indexes;
+    // The attempts before and after the request both check the version.
+    Result<void> result =
+        connection_.run_operation([&](client::Operation& operation) -> Result<void> {
+          ASSIGN_OR_RETURN(const client::InodeView view, get_base_attributes(operation, change_));
+          first_index = find_block(view.status->holes(), first_index, false);
+          ASSIGN_OR_RETURN(
+              indexes, operation.list_stored_blocks(change_.inode_id(), first_index, block_count_));
+          return {};
+        });
+    if (!result) {
+      block_count_ = kMinBlockCount;
+      return result;
+    }
+    stored_indexes_ = std::move(indexes);
+    end_index_ = first_index + block_count_;
+    if (stored_indexes_.size() < kMinBlockCount / 2 && block_count_ < kMaxBlockCount) {
+      block_count_ *= 2;
+    }
+    return {};
+  }
+
+  AdminConnection& connection_;
+  const proto::ObjectChange& change_;
+  std::vector<uint64_t> stored_indexes_;  // Of the latest range, which ends at `end_index_`.
+  uint64_t end_index_ = 0;
+  uint32_t block_count_ = kMinBlockCount;  // Of the next range.
+};
+
 struct DataChunk {
   uint64_t offset = 0;
   std::string data;  // Empty at the end of the file.
@@ -66,11 +136,7 @@ struct DataChunk {
 // longer has the version that `change` modifies.
 Result<DataChunk> read_base_chunk(client::Operation& operation, const proto::ObjectChange& change,
                                   uint64_t offset, uint64_t base_bytes) {
-  ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(change.inode_id()));
-  if (!google::protobuf::util::MessageDifferencer::Equals(view.status->version(),
-                                                          change.expected_version())) {
-    return make_error(std::errc::invalid_argument, "the file has another version");
-  }
+  ASSIGN_OR_RETURN(const client::InodeView view, get_base_attributes(operation, change));
   const BlockSet& punched_blocks = change.punched_blocks();
   for (uint64_t previous = UINT64_MAX; std::exchange(previous, offset) != offset;) {
     offset =
@@ -221,6 +287,8 @@ class ChangeExporter {
     if (change.has_truncation_offset()) {
       base_bytes = std::min(base_bytes, change.truncation_offset());
     }
+    HoleScanner scanner(connection_, change);
+    bool has_zero_chunk = false;
     for (uint64_t offset = 0; offset < base_bytes;) {
       DataChunk chunk;
       const Result<void> result =
@@ -233,8 +301,13 @@ class ChangeExporter {
       }
       if (chunk.data.find_first_not_of('\0') != std::string::npos) {
         RETURN_IF_ERROR(writer.write_range(chunk.offset, chunk.data));
+      } else {
+        has_zero_chunk = true;
       }
       offset = chunk.offset + chunk.data.size();
+      if (has_zero_chunk) {
+        offset = scanner.skip_holes(offset, base_bytes);
+      }
     }
     return true;
   }

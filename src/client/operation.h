@@ -185,6 +185,16 @@ class Operation {
   virtual std::optional<InodeView> peek_attributes(InodeId inode_id) = 0;
   // Returns fewer than `size_bytes` only at the end of the file.
   virtual Result<std::string> read_data(InodeId inode_id, uint64_t offset, uint64_t size_bytes) = 0;
+  // Asks the shard which blocks of the range are committed, also beyond the holes that a status
+  // lists. Returns ascending indexes, as of an instant between two attempts. One call per
+  // operation. Fails with E2BIG if they exceed kMaxReadBytes, and with ENOLCK if the lease was lost
+  // meanwhile.
+  virtual Result<std::vector<uint64_t>> list_stored_blocks(InodeId /*inode_id*/,
+                                                           uint64_t /*first_index*/,
+                                                           uint32_t /*block_count*/) {
+    return make_error(std::errc::operation_not_supported,
+                      "list_stored_blocks cannot follow a mutation");
+  }
   // Guarantees that a write-back of the range succeeds, until Client::release_pages or the end of
   // the session: it takes the exclusive lease and holds the space. It is no mutation. The
   // UpperCache must drop the pages of the file in write_back_ranges.

@@ -1,5 +1,6 @@
 #include "import/entry_importer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/statfs.h>
@@ -11,6 +12,7 @@
 #include "client/attribute_conversion.h"
 #include "import/directory_access.h"
 #include "model/key.h"
+#include "model/limits.h"
 
 namespace epochfs::tree_import {
 namespace {
@@ -47,6 +49,12 @@ void wait_for_next_change_time(const SourceObject& source) {
   while (change_time.tv_nsec == 0 && change_time.tv_sec == time(nullptr)) {
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
   }
+}
+
+// Whether another client has removed or created a name since this one read or created it.
+bool is_name_conflict(const Error& error) {
+  return error.code == static_cast<std::errc>(ESTALE) || error.code == std::errc::file_exists ||
+         error.code == std::errc::no_such_file_or_directory;
 }
 
 }  // namespace
@@ -253,6 +261,26 @@ Result<InodeId> EntryImporter::replace_file(TargetDirectory& parent, const std::
 Result<InodeId> EntryImporter::replace_entry(TargetDirectory& parent, const std::string& name,
                                              const std::optional<TargetObject>& existing,
                                              const CreateFunction& create_entry) {
+  Result<InodeId> inode_id = write_entry(parent, name, existing, create_entry);
+  if (inode_id) {
+    return inode_id;
+  }
+  Error error = inode_id.error();
+  if (is_name_conflict(error)) {
+    error.message = "its destination was changed concurrently: " + error.message;
+  } else if (error.code == std::errc::too_many_links) {
+    error.message = fmt::format("its copy has reached the limit of {} hard links", kMaxLinkCount);
+  } else {
+    return inode_id;
+  }
+  state_.report_failure(get_source_path(parent, name), error);
+  return 0;
+}
+
+// A concurrent import may take over the temporary name, as it does that of a killed import.
+Result<InodeId> EntryImporter::write_entry(TargetDirectory& parent, const std::string& name,
+                                           const std::optional<TargetObject>& existing,
+                                           const CreateFunction& create_entry) {
   if (!existing || existing->access.type() == proto::FILE_TYPE_DIRECTORY) {
     ASSIGN_OR_RETURN(const bool is_name_free, prepare_name(parent, name, existing));
     return is_name_free ? create_entry(name) : 0;
@@ -263,10 +291,8 @@ Result<InodeId> EntryImporter::replace_entry(TargetDirectory& parent, const std:
                    find_existing(parent, temporary_name));
   ASSIGN_OR_RETURN(const bool is_name_free, prepare_name(parent, temporary_name, remainder));
   Result<InodeId> inode_id = is_name_free ? create_entry(temporary_name) : 0;
-  if (!inode_id) {
-    std::ignore = writer_.remove_entry(parent.inode_id, temporary_name, {});
-  } else if (*inode_id != 0) {
-    RETURN_IF_ERROR(writer_.rename_entry(parent.inode_id, temporary_name, name));
+  if (inode_id && *inode_id != 0) {
+    RETURN_IF_ERROR(writer_.rename_entry(parent.inode_id, temporary_name, *inode_id, name));
   }
   return inode_id;
 }
@@ -276,14 +302,21 @@ Result<InodeId> EntryImporter::copy_file(const TargetDirectory& parent, const st
   ASSIGN_OR_RETURN(
       const InodeId inode_id,
       writer_.create_object(parent.inode_id, copy_name, source.access, parent.is_set_group_id));
+  absl::Cleanup remove_temporary_file = [&] {
+    if (copy_name != name) {
+      std::ignore = writer_.unlink_file(parent.inode_id, copy_name, inode_id);
+    }
+  };
   ASSIGN_OR_RETURN(const std::optional<Error> source_error,
                    copy_data(inode_id, source, *parent.source, name));
   if (source_error) {
     state_.report_failure(get_source_path(parent, name), *source_error);
-    RETURN_IF_ERROR(writer_.remove_entry(parent.inode_id, copy_name, {.access = source.access}));
+    std::move(remove_temporary_file).Cancel();
+    RETURN_IF_ERROR(writer_.unlink_file(parent.inode_id, copy_name, inode_id));
     return 0;
   }
   RETURN_IF_ERROR(writer_.finish_object(inode_id, source));
+  std::move(remove_temporary_file).Cancel();
   state_.count_entry(/*is_copied=*/true);
   return inode_id;
 }

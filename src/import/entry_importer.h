@@ -37,10 +37,14 @@ class EntryImporter {
   // Returns the id of the file that it has created with `name`, or 0.
   using CreateFunction = std::function<Result<InodeId>(const std::string& name)>;
 
-  // An existing file keeps `name` until the new one takes it.
+  // Calls write_entry. Reports an error that concerns only this entry, and then returns 0.
   Result<InodeId> replace_entry(TargetDirectory& parent, const std::string& name,
                                 const std::optional<TargetObject>& existing,
                                 const CreateFunction& create_entry);
+  // An existing file keeps `name` until the new one takes it.
+  Result<InodeId> write_entry(TargetDirectory& parent, const std::string& name,
+                              const std::optional<TargetObject>& existing,
+                              const CreateFunction& create_entry);
   Result<std::optional<TargetObject>> find_existing(const TargetDirectory& parent,
                                                     const std::string& name);
   // Precedes each new entry, and removes `existing`. Returns whether the name is free: a directory

@@ -57,6 +57,16 @@ std::optional<client::ExtendedAttributeChange> copy_attribute(const proto::Acces
   return change.value ? std::optional(change) : std::nullopt;
 }
 
+client::Operation::EntryCheck make_identity_check(std::string_view name, InodeId expected_id) {
+  return [name, expected_id](const client::ChangedEntry& entry) -> Result<void> {
+    if (entry.name == name && (!entry.child || entry.child->inode_id != expected_id)) {
+      return make_error(static_cast<std::errc>(ESTALE), "name={:?} no longer has inode_id={}", name,
+                        expected_id);
+    }
+    return {};
+  };
+}
+
 }  // namespace
 
 bool is_finished_copy(const TargetObject& target, const SourceObject& source) {
@@ -97,9 +107,18 @@ Result<void> TargetWriter::remove_entry(InodeId parent_id, std::string_view name
   });
 }
 
-Result<void> TargetWriter::rename_entry(InodeId parent_id, std::string_view name,
-                                        std::string_view new_name) {
+Result<void> TargetWriter::unlink_file(InodeId parent_id, std::string_view name,
+                                       InodeId expected_id) {
   return client_.run_attempt([&](client::Operation& operation) {
+    operation.set_entry_check(make_identity_check(name, expected_id));
+    return operation.unlink_file(parent_id, name);
+  });
+}
+
+Result<void> TargetWriter::rename_entry(InodeId parent_id, std::string_view name,
+                                        InodeId expected_id, std::string_view new_name) {
+  return client_.run_attempt([&](client::Operation& operation) {
+    operation.set_entry_check(make_identity_check(name, expected_id));
     return operation.rename_entry(parent_id, name, parent_id, new_name,
                                   client::RenameMode::kReplace);
   });

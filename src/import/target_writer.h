@@ -34,8 +34,11 @@ class TargetWriter {
   Result<TargetObject> get_object(InodeId inode_id);
   // Fails with ENOTEMPTY for a directory that has entries.
   Result<void> remove_entry(InodeId parent_id, std::string_view name, const TargetObject& object);
+  // These two fail with ESTALE if `name` leads to another file than `expected_id`.
+  Result<void> unlink_file(InodeId parent_id, std::string_view name, InodeId expected_id);
   // Replaces any file with `new_name`.
-  Result<void> rename_entry(InodeId parent_id, std::string_view name, std::string_view new_name);
+  Result<void> rename_entry(InodeId parent_id, std::string_view name, InodeId expected_id,
+                            std::string_view new_name);
   Result<void> flush_mutations() { return client_.flush_mutations(); }
   Result<void> link_object(InodeId inode_id, InodeId parent_id, std::string_view name);
 

@@ -66,6 +66,8 @@ class OperationAttempt final : public Operation {
                             const EntryVisitor& visitor) override;
   std::optional<InodeView> peek_attributes(InodeId inode_id) override;
   Result<std::string> read_data(InodeId inode_id, uint64_t offset, uint64_t size_bytes) override;
+  Result<std::vector<uint64_t>> list_stored_blocks(InodeId inode_id, uint64_t first_index,
+                                                   uint32_t block_count) override;
   Result<void> reserve_pages(InodeId inode_id, uint64_t offset, uint64_t size_bytes) override;
   Result<CacheCapacity> prefetch_data(std::span<const DataRange> ranges) override;
   Result<SpaceUsage> get_space_usage() override;

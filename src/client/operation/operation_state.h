@@ -38,6 +38,9 @@ struct OperationState {
   int space_refusal_count = 0;
   std::shared_ptr<StoredLengthQuery> length_query;
   int length_query_count = 0;
+  SharedOutcome block_list_request;
+  // Its result. Absent unless the shard has listed the blocks.
+  std::shared_ptr<std::optional<std::vector<uint64_t>>> stored_block_indexes;
   SharedOutcome usage_request;
   std::vector<SharedOutcome> update_requests;
   std::optional<Sequence> save_sequence;

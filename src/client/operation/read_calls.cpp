@@ -284,6 +284,48 @@ Result<std::string> OperationAttempt::read_data(InodeId inode_id, uint64_t offse
   return data;
 }
 
+Result<std::vector<uint64_t>> OperationAttempt::list_stored_blocks(InodeId inode_id,
+                                                                   uint64_t first_index,
+                                                                   uint32_t block_count) {
+  ASSIGN_OR_RETURN(LeaseCheck check, begin_read());
+  check.require_data(inode_id);
+  RETURN_IF_ERROR(wait_for_leases(check));
+  RETURN_IF_ERROR(get_regular_file(inode_id));
+  SharedOutcome& outcome = state_.block_list_request;
+  if (outcome == nullptr) {
+    proto::ShardRequest request;
+    // The keys replace the data in the reply.
+    request.mutable_read_blocks()->set_format(proto::BLOCK_FORMAT_CACHE_KEYS);
+    proto::BlockRange& range = *request.mutable_read_blocks()->add_ranges();
+    range.set_inode_id(inode_id);
+    range.set_first_block_index(first_index);
+    range.set_block_count(block_count);
+    state_.stored_block_indexes = std::make_shared<std::optional<std::vector<uint64_t>>>();
+    outcome = session_->requester.send_request(
+        std::move(request), {.shard_id = get_shard_id(inode_id)},
+        [result = state_.stored_block_indexes](const Result<proto::ShardReply>& reply) {
+          if (reply && reply->has_read_blocks() &&
+              reply->read_blocks().unleased_inode_ids().empty()) {
+            std::vector<uint64_t>& indexes = result->emplace();
+            for (const proto::Block& block : reply->read_blocks().blocks()) {
+              indexes.push_back(block.block_index());
+            }
+          }
+        });
+  }
+  if (outcome->error) {
+    return tl::unexpected(*outcome->error);
+  }
+  if (!outcome->is_finished()) {
+    return wait_in_queue(outcome->waiters);
+  }
+  const std::optional<std::vector<uint64_t>>& indexes = *state_.stored_block_indexes;
+  if (!indexes) {
+    return make_error(std::errc::no_lock_available, "the lease on inode_id={} was lost", inode_id);
+  }
+  return *indexes;
+}
+
 Result<CacheCapacity> OperationAttempt::prefetch_data(std::span<const DataRange> ranges) {
   ASSIGN_OR_RETURN(LeaseCheck check, begin_read());
   CacheCapacity capacity = get_cache_capacity(session_->context);
