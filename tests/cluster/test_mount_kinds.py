@@ -101,6 +101,24 @@ def test_directory_outside_the_mount_has_no_parent(
     assert os.stat("..").st_ino == (root / return_path).parent.stat().st_ino
 
 
+@pytest.mark.parametrize("reads_attributes", [False, True])
+def test_directory_that_returns_with_its_parent_has_that_parent(
+    directories, subdirectory_mount, monkeypatch, reads_attributes
+):
+    root = directories[0] / "root"
+    (root / "parent/job").mkdir(parents=True)
+    monkeypatch.chdir(subdirectory_mount / "parent/job")
+    job = (root / "parent/job").rename(directories[0] / "job")
+    parent = (root / "parent").rename(directories[0] / "parent")
+    job.rename(parent / "job")
+    if reads_attributes:
+        assert os.listdir(".") == []
+        os.stat(".")
+    parent = parent.rename(root / "parent")
+    assert os.stat("..").st_ino == parent.stat().st_ino
+    assert Path.cwd() == subdirectory_mount / "parent/job"
+
+
 @pytest.mark.parametrize(
     ("name", "error_number"),
     [("absent", errno.ENOENT), ("file", errno.ENOTDIR), ("symlink", errno.ENOTDIR)],

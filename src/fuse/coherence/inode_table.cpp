@@ -195,7 +195,13 @@ void InodeTable::mark_unreachable(InodeId directory_id) {
   if (const auto alias = aliases_.find(directory_id); alias != aliases_.end()) {
     alias->second.name = ".epochfs-unreachable";
     alias->second.is_parent_unknown = true;
+    alias->second.is_unreachable = true;
   }
+}
+
+bool InodeTable::is_unreachable(InodeId directory_id) const {
+  const auto alias = aliases_.find(directory_id);
+  return alias != aliases_.end() && alias->second.is_unreachable;
 }
 
 std::vector<InodeId> InodeTable::list_parent_ids(InodeId inode_id) {

@@ -136,6 +136,8 @@ class InodeTable {
   // Reports that the kernel moves the directory's dentry to kUnreachableDirectoryId. A lookup of
   // its last name is then no revalidation.
   void mark_unreachable(InodeId directory_id);
+  // True from mark_unreachable until the next record_name of `directory_id`.
+  [[nodiscard]] bool is_unreachable(InodeId directory_id) const;
   // Returns the directories that may hold a dentry of the inode.
   [[nodiscard]] std::vector<InodeId> list_parent_ids(InodeId inode_id);
   // Returns the directory and the ancestors of its dentry.
@@ -181,6 +183,7 @@ class InodeTable {
     InodeId parent_id = 0;
     std::string name;
     bool is_parent_unknown = false;
+    bool is_unreachable = false;
   };
 
   // Calls `updater` for the names of the inode whose directories the kernel knows.

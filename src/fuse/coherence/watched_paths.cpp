@@ -22,7 +22,8 @@ Result<void> Coherence::follow_missed_move(Request& request, const client::Inode
   if (view.access->type() != proto::FILE_TYPE_DIRECTORY || view.access->parent_ids().empty() ||
       directory_id == root_id_ || request.has_followed_move ||
       !inodes_.has_other_parent(directory_id, view.access->parent_ids(0)) ||
-      inodes_.list_parent_ids(directory_id).front() == view.access->parent_ids(0) ||
+      (inodes_.list_parent_ids(directory_id).front() == view.access->parent_ids(0) &&
+       !inodes_.is_unreachable(directory_id)) ||
       kernel_.is_own_thread(request.thread_id)) {
     return {};
   }

@@ -2,9 +2,11 @@
 parent: ".." gives ENOENT, and getcwd gives a path through .epochfs-unreachable.
 
 --control uses a bind mount of /project, which docs/commands.md calls equivalent.
+--getcwd-only omits the lookup of "..", which restores the path.
 """
 
 import os
+import sys
 
 from support.cluster import start_cluster
 from support.mounts import add_mount
@@ -28,7 +30,7 @@ def run_case():
         os.rename(root / "job", root / "parent/job")
         os.rename(root / "parent", root / "project/parent")
         return {"has_parent": True, "path": "parent/job"}, {
-            "has_parent": os.path.isdir(".."),
+            "has_parent": "--getcwd-only" in sys.argv or os.path.isdir(".."),
             "path": os.getcwd().removeprefix(f"{mount_path}/")[:20],
         }
 
