@@ -4,9 +4,12 @@
 // fills. If that size was outdated, it would zero the data of another client.
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 
-#include <functional>
+#include <algorithm>
+#include <array>
 #include <memory>
+#include <string>
 #include <utility>
 
 #include "base/probe.h"
@@ -14,14 +17,59 @@
 #include "fuse/process/call_registers.h"
 #include "fuse/process/thread_status.h"
 #include "fuse/process/write_calls.h"
+#include "system/mount_table.h"
 #include "system/thread_files.h"
 
 namespace epochfs::fuse {
 namespace {
 
+// The first argument of each is the descriptor that it changes.
+constexpr auto kDestinationFirstNumbers = std::to_array<int64_t>(
+    {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2, SYS_sendfile, SYS_fallocate});
+
 bool is_in_killed_call(pid_t thread_id) {
   const std::optional<ThreadStatus> status = read_thread_status(thread_id);
   return status && status->has_fatal_signal && (status->is_runnable || status->is_uninterruptible);
+}
+
+std::optional<uint64_t> find_destination_descriptor(const CallRegisters& call) {
+  if (call.number == SYS_splice || call.number == SYS_copy_file_range) {
+    return call.arguments[2];
+  }
+  return std::ranges::count(kDestinationFirstNumbers, call.number) != 0
+             ? std::optional(call.arguments[0])
+             : std::nullopt;
+}
+
+// Whether `mount` may forward a write to a file with another inode number, in the same thread.
+bool may_be_stacked(const system::MountEntry& mount) {
+  return mount.type == "overlay" || mount.type == "aufs" || mount.type == "ecryptfs" ||
+         (mount.type.starts_with("fuse") && !mount.is_epochfs());
+}
+
+// False if the destination of the thread's call is unknown or may be `inode_id`. Can block.
+bool is_writing_other_file(pid_t thread_id, InodeId inode_id) {
+  const std::optional<CallRegisters> call = parse_call_registers(read_call_text(thread_id));
+  const auto descriptor = call ? find_destination_descriptor(*call) : std::nullopt;
+  if (!descriptor ||
+      read_descriptor_field(thread_id, *descriptor, "ino:").value_or(inode_id) == inode_id) {
+    return false;
+  }
+  const std::optional<uint64_t> mount_id = read_descriptor_field(thread_id, *descriptor, "mnt_id:");
+  std::string table_text;
+  std::getline(system::open_thread_file(thread_id, "mountinfo"), table_text, '\0');
+  return std::ranges::any_of(system::parse_mount_table(table_text), [&](const auto& mount) {
+    return mount_id && mount.mount_id == std::to_string(*mount_id) && !may_be_stacked(mount);
+  });
+}
+
+// Some kernels show the caller of inode_lock in wchan, and inline fuse_cache_write_iter. A write
+// that zeroes its gap sleeps only below truncate_pagecache_range.
+bool is_write_waiting_for_lock(pid_t thread_id) {
+  std::string function_name;
+  system::open_thread_file(thread_id, "wchan") >> function_name;
+  return function_name.starts_with("fuse_file_write_iter") ||
+         function_name.starts_with("fuse_cache_write_iter") || is_waiting_for_inode_lock(thread_id);
 }
 
 // A direct write and an append zero nothing. Nor does a call that has yet to get the inode's lock.
@@ -34,7 +82,7 @@ bool may_zero_gap(const SystemCall& call) {
   const uint64_t flags =
       read_descriptor_field(call.thread_id, descriptor, "flags:").value_or(O_RDWR);
   return call.data_change == DataChange::kAtOffset && (flags & O_ACCMODE) != O_WRONLY &&
-         !is_waiting_for_inode_lock(call.thread_id);
+         !is_write_waiting_for_lock(call.thread_id);
 }
 
 }  // namespace
@@ -57,9 +105,11 @@ Result<void> Coherence::follow_killed_write(Request& fill) {
     const auto thread_ids = std::make_shared<std::vector<pid_t>>();
     fill.is_scanning_threads = true;
     kernel_.run_inspection(
-        [thread_ids] {
+        [thread_ids, inode_id] {
           *thread_ids = system::list_other_threads();
-          std::erase_if(*thread_ids, std::not_fn(is_in_killed_call));
+          std::erase_if(*thread_ids, [inode_id](pid_t thread_id) {
+            return !is_in_killed_call(thread_id) || is_writing_other_file(thread_id, inode_id);
+          });
         },
         [&fill, thread_ids, resume = make_resume_task(fill)] {
           fill.killed_thread_ids = std::move(*thread_ids);
