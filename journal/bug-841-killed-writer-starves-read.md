@@ -1,27 +1,30 @@
 # Bug 841: a killed writer starves the reads of a growing file
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
 ## Symptom
 
-Another mount keeps appending to a file. On this mount, one process reads its end and two write there. A writer through `O_RDWR` is
-killed while it waits for the inode's lock. It then survives `SIGKILL` for over 20 s, no read returns, and each remote append takes
-over 1 s. In a random workload, such stalls ended when the load was stopped.
+Another mount kept appending to a file. On this mount, one process read its end and two wrote there. A writer through `O_RDWR` was
+killed while it waited for the inode's lock. It survived `SIGKILL` for over 20 s, no read returned, and each remote append took over
+1 s. That broke X1 and X40.
 
 ## Cause
 
-By the code and the kernel stacks: the holder of the inode's lock, such as a direct write, sleeps on the reader's fill.
-`follow_killed_write` finds the killed thread. Linux 7.3 shows its `wchan` as `fuse_file_write_iter`, which
-`is_waiting_for_inode_lock` does not list, so `may_zero_gap` takes it for the holder. The fill then polls in `follow_resize` for at
-least 100 ms. Since [bug 780](bug-780-thread-scan-starves-fill.md) a recall waits for the scan, but not for those polls. So the appender
-gets the lease, and its extension restarts the fill's wait.
+The holder of the inode's lock, such as a direct write, slept on the reader's fill. `follow_killed_write` found the killed thread.
+Linux 7.3 shows its `wchan` as `fuse_file_write_iter`, so `may_zero_gap` took it for the holder. The fill then polled for at least
+100 ms. Meanwhile the appender got the lease, and its extension restarted that wait.
 
-## Attempts
+## Fix
 
-None was run.
+A killed thread that sleeps directly in `fuse_file_write_iter` or `fuse_cache_write_iter` counts as waiting for the lock. By Linux
+commit 34b5c4a6e4fb, a write zeroes its gap in `truncate_pagecache_range`, and so sleeps on a fill in another function.
 
 ## Tests
 
-`tests/reproducers/programs/killed_writer_starves_read.py` is an expected failure. It is a race.
+`tests/reproducers/programs/killed_writer_starves_read.py` failed 4 of 4 runs without the fix, and passes with it.
+
+## Cost
+
+One more read of `wchan` per killed writer.
