@@ -1,0 +1,22 @@
+# Bug 887: a hidden caller's `chgrp` or write clears a set-group-ID bit without group execution
+
+Status: open.
+
+Found by an independent tester (a model).
+
+## Symptom
+
+A file had mode 2660 and a supplementary group of its hidden owner. After that caller's `chown` or `write` it had mode 660, whereas tmpfs
+keeps the bit. The same happened before the fix of bug 821.
+
+## Cause
+
+By the code, `Caller::get_set_id_bits_to_clear` still takes unknown groups for no membership.
+
+## Attempts
+
+None was made.
+
+## Tests
+
+`tests/reproducers/permissions/hidden_chgrp_clears_set_group_id.py` is an expected failure.
