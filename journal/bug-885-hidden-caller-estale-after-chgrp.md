@@ -1,6 +1,6 @@
 # Bug 885: a hidden caller keeps getting `ESTALE` after another mount's `chgrp`
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -15,13 +15,18 @@ Before the fix of bugs 820 and 821, `chown` gave `EPERM` and the other two calls
 
 ## Cause
 
-By the code, `is_kernel_group_current` relies on a restart. But the restart's lookup confirms the permissions only of an open file
-(`confirm_found_owner`), and `may_have_old_group` is never reset. The test of that restart uses a directory, which it does confirm.
+`is_kernel_group_current` relies on a restart. But the restart's lookup confirmed the permissions only of an open file, and
+`may_have_old_group` was never reset. The test of that restart used a directory.
 
-## Attempts
+## Fix
 
-None was made.
+The lookup of a caller from another PID namespace also confirms a closed file whose group has changed. A confirmation resets the flag.
 
 ## Tests
 
-`tests/reproducers/permissions/hidden_caller_gets_estale_after_remote_chgrp.py` is an expected failure.
+`tests/reproducers/permissions/hidden_caller_gets_estale_after_remote_chgrp.py` failed in 5 of 5 runs before the fix, and passes.
+A daemon without root and overlayfs were not tested. By the code, they can still give `ESTALE`.
+
+## Cost
+
+Such a lookup waits for one local refresh of the attributes.

@@ -15,7 +15,8 @@ By the code, `Caller::get_set_id_bits_to_clear` still takes unknown groups for n
 
 ## Attempts
 
-None was made.
+None was built. Unlike an ACL change, neither the SETATTR of a `chown` nor a direct WRITE carries the kernel's decision on this bit.
+Keeping it for unknown groups would keep it for a nonmember too.
 
 ## Tests
 

@@ -47,6 +47,7 @@ uint32_t get_lost_access_mask(const KernelAttributes& previous,
 void compare_permissions(KernelInode& inode, const KernelAttributes& attributes) {
   if (inode.are_permissions_confirmed) {
     inode.lost_access_mask = 0;
+    inode.may_have_old_group = false;
   }
   inode.may_have_old_group |= attributes.group_id != inode.reported.group_id;
   inode.lost_access_mask |= get_lost_access_mask(inode.reported, attributes);
@@ -336,10 +337,18 @@ Result<void> Coherence::confirm_owner(Request& request, client::Operation& opera
 }
 
 // The checks of chmod, utimensat, link and the sticky bit follow a lookup without another request,
-// and a write can make the kernel ignore its reply.
+// and a write can make the kernel ignore its reply. Only the kernel can check the groups of an
+// unknown thread, so such a thread also needs the current group of a closed file.
 Result<void> Coherence::confirm_found_owner(Request& lookup, const client::InodeView& view) {
   const KernelInode* inode = inodes_.find_inode(view.inode_id);
-  if (inode == nullptr || inode->open_count == 0 ||
+  if (inode == nullptr) {
+    return {};
+  }
+  const bool needs_group =
+      lookup.thread_id == 0 && !inode->is_directory && inode->is_reported &&
+      view.is_status_leased &&
+      (inode->may_have_old_group || inode->reported.group_id != view.access->group_id());
+  if ((inode->open_count == 0 && !needs_group) ||
       (inode->are_permissions_confirmed &&
        inode->reported.has_same_permissions(make_kernel_attributes(view))) ||
       kernel_.is_own_thread(lookup.thread_id)) {

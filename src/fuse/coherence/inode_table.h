@@ -63,7 +63,7 @@ struct KernelInode {
   bool is_size_confirmed = true;
   bool has_shrunk = false;  // While its size is unconfirmed, the kernel may have a larger one.
   bool are_permissions_confirmed = true;
-  bool may_have_old_group = false;   // The kernel may have missed a change of group. Never reset.
+  bool may_have_old_group = false;   // The kernel may have missed a change of group.
   bool has_attributes = false;       // A reply since the last invalidation let it cache them.
   bool has_extending_write = false;  // The kernel stores its size only at the end of that call.
   bool has_refreshed_size = false;   // The next WRITE may have its offset from an earlier size.

@@ -38,6 +38,7 @@ bool is_kernel_group_current(const FuseRequest& request, InodeId inode_id,
   const KernelInode* inode =
       get_adapter(request.handle).get_coherence().get_inodes().find_inode(inode_id);
   return inode != nullptr && inode->is_reported && !inode->may_have_old_group &&
+         inode->acl_sequence < request.arrival_sequence &&
          inode->reported.group_id == access.group_id();
 }
 
