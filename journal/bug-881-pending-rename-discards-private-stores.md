@@ -1,0 +1,26 @@
+# Bug 881: a pending `rename` makes a cut discard the stores to a private file
+
+Status: open.
+
+Found by an independent tester (a model).
+
+## Symptom
+
+A file that only one mount uses has a dirty mapped page. Its office is cut off with healthy edges, and the mount renames an
+ancestor within a shared directory. After the expiry the store is discarded, and the `rename`, `msync` and a later `mkdir`
+fail with `EIO`. Such a cut may discard only stores to a file that another mount also uses (G26). This predates 0835e85b.
+
+## Cause
+
+By the code: the `rename` is a pending mutation, and blocks the directory's access key until its commit. The write-back at the
+end of the lease waits for that key in `LeaseCheck::require_pins`, so it never reaches the edges. `handle_rename` writes back
+first only for a move between directories.
+
+## Attempts
+
+None.
+
+## Tests
+
+`tests/reproducers/faults/pending_rename_discards_private_stores.py` showed it in 2 of 2 runs, and in one with the build before
+0835e85b. A draft showed it in 3 of 3. The controls of both passed one run each.
