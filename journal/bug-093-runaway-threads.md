@@ -43,6 +43,7 @@ A stall probe can wait for one more scan. A build does not reach this code unles
 Under load, `data/full_file_system_starts_unbounded_threads.py` exceeded its limit of 11 s per call. A refused write
 waits for the drain of its own file, and that drain waited for the write until a probe proved its stall. That took 1 or 2 s
 and two scans of all threads, of up to 1.6 s each in traces. The requests of other mounts waited for those drains too.
+Three changes were tried:
 
 1. A later part of a split write is stalled at once if it waits for the space of its own file's pages
    (`Operation::waits_for_own_pages`). The daemon holds that request, so no scan is needed.
@@ -59,12 +60,12 @@ The script ran on one core (`taskset`) of a machine with a load average of 55 to
 | 1 and 3 | 7.7 s, and over 11 s |
 | All | 2.9, 3.2, 3.9, 4.0 and 8.5 s |
 
-`SpaceRequest.RefusedWriteReportsAWaitForItsOwnPages` tests the client's side of part 1, and
-`SpaceTest.RecallStopsWaitingForAHolderThatWaitsForSpace` tests part 2.
+Only part 3 was kept. Parts 1 and 2 caused [bug 890](bug-890-cached-holes-shorten-append.md) and made
+[bug 891](bug-891-waiting-holder-causes-enospc.md) more frequent, and those wrong answers are worse than the wait.
 
 ## Limit
 
-A page job that sleeps on the last page of a refused write still needs a probe: 1 s and two scans. A write needs two
+On one overloaded core, the script can still exceed its limit. A drain that waits for a refused write needs a probe: 1 s and two scans. A write needs two
 refusals before it fails, and so can wait for several probes. No timeout bounds their sum.
 
 ## Failed attempts

@@ -1,6 +1,6 @@
 # Bug 761: the discard of a `rename` that had not returned needs `recover`
 
-Status: fixed.
+Status: partly fixed.
 
 Found by the promise checker, once in an hour with `--edges 0 --seed 5101` at 2e7b8d70.
 
@@ -16,19 +16,23 @@ reply was held. A mutation that waits for its save, as with `sync=always`, also 
 
 ## Fix
 
-A change to the owner of a watched object, or to the name of a watched directory, first waits for its save, which blocks
-its keys. The end of a session reports a loss only if an uncommitted mutation has returned without a wait or was saved.
-Otherwise the waiting calls are repeated in the next session.
+The end of a session reports a loss only if an uncommitted mutation has returned without a wait or was saved. Otherwise the
+waiting calls are repeated in the next session. That covers `sync=always`.
+
+## Failed attempts
+
+A change to the owner of a watched object, or to the name of a watched directory, was made to wait for its save, which blocks its
+keys. That fixed the reported case, but caused [bug 880](bug-880-waiting-rename-keeps-stale-mapping.md) with default options.
+Its silent old data is worse than this error, so the change was undone, together with its unit tests.
 
 A pending mutation, as for a resize, was rejected: it would block the whole directory during a cut of an office with edges.
 
 ## Tests
 
-`tests/reproducers/faults/discarded_waiting_call_needs_recover.py` failed in its three variants, and passes.
-`tests/client/unsaved_mutation_test.cpp` also checks that no call observes such a rename. It expects the error if an earlier
-or later mutation has returned, or if an eviction discards a saved rename. The promise checker's run was not repeated.
+`tests/reproducers/faults/discarded_waiting_call_needs_recover.py` failed in its three variants. It passes with `--sync-always`,
+and the other two are expected failures. `tests/client/unsaved_mutation_test.cpp` also checks that no call observes a waiting
+rename, and that the eviction of a saved one is a loss.
 
 ## Cost
 
-Such a call takes one more save: a round trip to the edges, or without edges to the datacenter. Calls that use the object or
-change something beneath it wait meanwhile. Not timed. Objects without watchers are unaffected.
+None.

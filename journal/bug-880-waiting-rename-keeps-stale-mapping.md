@@ -1,6 +1,6 @@
 # Bug 880: a waiting `rename` keeps stale mapped pages after the expiry
 
-Status: open.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -16,9 +16,10 @@ By the code: the `rename` now blocks the directory's access key until it is save
 write-back of the dirty page wait for that key. The page job that drops the file's pages at the end of the lease waits for
 that write-back, so the other pages stay cached until the cut ends. Bug 881 has the same wait.
 
-## Attempts
+## Fix
 
-None.
+That part of the fix of [bug 761](bug-761-discarded-rename-needs-recover.md) was undone, at the cost of reopening that bug.
+The wait remains with `sync=always`: the script's option `--sync-always` is an expected failure.
 
 ## Tests
 

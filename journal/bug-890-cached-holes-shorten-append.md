@@ -1,6 +1,6 @@
 # Bug 890: cached holes shorten a contended append
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -15,9 +15,9 @@ By the code, `Coherence::write_data` marks the call as stalled as soon as it wai
 `pass_resizes` applies that mark to every earlier drain, so the recall of the lease passes the call too.
 Before commit 4dea1991, short counts occurred as well, but only in calls of 1.2 s or more.
 
-## Attempts
+## Fix
 
-None.
+That mark was removed. The cost is a later `ENOSPC`, as recorded for [bug 93](bug-093-runaway-threads.md).
 
 ## Tests
 

@@ -17,7 +17,8 @@ Commit 4dea1991 extended the rule to sessions that start to wait during the recl
 
 ## Attempts
 
-None.
+That commit's changes to the reclaim and to stalled writes were undone, because they made this bug more frequent. The older rule
+stays: a write that waits for space can block the release of its own mount's pages.
 
 ## Tests
 

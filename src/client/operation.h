@@ -144,8 +144,6 @@ class Operation {
   [[nodiscard]] virtual bool has_waited() const = 0;
   // Whether a call of this attempt waits for a lease or for space, which other clients may hold.
   [[nodiscard]] virtual bool depends_on_other_clients() const = 0;
-  // Whether write_data waits until the UpperCache has released the space of the same file's pages.
-  [[nodiscard]] virtual bool waits_for_own_pages() const = 0;
 
   // Not null from the call of a pending mutation on, and throughout the following attempt.
   //

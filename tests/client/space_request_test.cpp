@@ -22,44 +22,6 @@ TEST(SpaceRequest, ManyConcurrentWritesFillTheCapacity) {
   EXPECT_EQ(success_count, kWriteCount);
 }
 
-// Never completes a write-back.
-class StalledUpperCache final : public UpperCache {
- public:
-  void invalidate_ranges(std::vector<KeyRange> /*ranges*/, Task on_done) override {
-    runtime->post_task(std::move(on_done));
-  }
-  bool write_back_ranges(const std::vector<KeyRange>& /*ranges*/, Task /*on_done*/) override {
-    return true;
-  }
-
-  Runtime* runtime = nullptr;
-};
-
-TEST(SpaceRequest, RefusedWriteReportsAWaitForItsOwnPages) {
-  for (const bool is_same_file : {false, true}) {
-    StalledUpperCache upper_cache;
-    std::optional<Result<uint64_t>> result;
-    bool waits_for_own_pages = false;
-    SimulatedCluster cluster(
-        {.shard_count = 1, .edge_count = 0, .capacity_bytes = kMiB + (256 * kKiB)});
-    TestClient& client = cluster.add_client({.callbacks = {.upper_cache = &upper_cache}});
-    upper_cache.runtime = &client.get_process();
-    const InodeId reserved_id = client.create_file("/file").value();
-    const InodeId written_id = is_same_file ? reserved_id : client.create_file("/other").value();
-    ASSERT_TRUE(client.set_attributes("/file", {.size_bytes = kGiB}));
-    ASSERT_TRUE(client.run_attempt(
-        [&](Operation& operation) { return operation.reserve_pages(reserved_id, 0, kMiB); }));
-    client.get_client().run_operation([&, written_id](Operation& operation) {
-      result = operation.write_data(written_id, kMiB, std::string(512 * kKiB, 'x'), {});
-      waits_for_own_pages = operation.waits_for_own_pages();
-    });
-    EXPECT_FALSE(waits_for_own_pages);
-    cluster.run_for(30s);
-    EXPECT_THAT(result, testing::Optional(FailsWith(kWouldBlock)));
-    EXPECT_EQ(waits_for_own_pages, is_same_file);
-  }
-}
-
 // Returns the number of blocks that `client` writes back without a reservation before ENOSPC.
 uint64_t write_back_until_refusal(TestClient& client, InodeId inode_id) {
   uint64_t block_count = 0;

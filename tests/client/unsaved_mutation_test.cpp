@@ -5,38 +5,15 @@
 namespace epochfs::client {
 namespace {
 
-class WatchingCache final : public UpperCache {
- public:
-  void invalidate_ranges(std::vector<KeyRange> /*ranges*/, Task on_done) override {
-    runtime->post_task(std::move(on_done));
-  }
-  bool write_back_ranges(const std::vector<KeyRange>& /*ranges*/, Task /*on_done*/) override {
-    return false;
-  }
-  std::vector<InodeId> list_watched_inodes(const KeyRange& range) override {
-    return range.contains(Key{watched_id, kAccessPosition}) ? std::vector{watched_id}
-                                                            : std::vector<InodeId>();
-  }
-
-  Runtime* runtime = nullptr;
-  InodeId watched_id = 0;
-};
-
 // The parameter is the number of edges.
 class UnsavedMutation : public testing::TestWithParam<uint32_t> {
  protected:
   void SetUp() override {
-    cache_.runtime = &watcher_.get_process();
-    cache_.watched_id = writer_.create_directory("/d/old").value();
-    ASSERT_OK(watcher_.get_attributes("/d/old"));
+    directory_id_ = writer_.create_directory("/d/old").value();
     // These calls acquire the leases that the mutations in the cut need.
-    ASSERT_OK(writer_.create_directory("/private"));
-    ASSERT_OK(writer_.create_directory("/d/new"));
-    ASSERT_OK(writer_.remove_directory("/d/new"));
-    ASSERT_OK(writer_.set_attributes("/d/old", {.mode = 0775}));
-    private_id_ = writer_.get_attributes("/private")->inode_id;
+    ASSERT_OK(writer_.rename_path("/d/old", "/d/new"));
+    ASSERT_OK(writer_.rename_path("/d/new", "/d/old"));
     ASSERT_OK(writer_.flush_mutations());
-    ASSERT_TRUE(writer_.get_client().has_watchers(cache_.watched_id));
   }
 
   auto start_rename() {
@@ -60,47 +37,12 @@ class UnsavedMutation : public testing::TestWithParam<uint32_t> {
     cluster_.run_for(20s);
   }
 
-  WatchingCache cache_;
   SimulatedCluster cluster_{{.edge_count = GetParam()}};
-  TestClient& writer_ = add_writer(cluster_, "/d");
-  TestClient& watcher_ = cluster_.add_client({.callbacks = {.upper_cache = &cache_}});
+  TestClient& writer_ = add_writer(cluster_, "/d", {.client = {.saves_each_mutation = true}});
+  TestClient& reader_ = cluster_.add_client();
   const InodeId parent_id_ = writer_.get_attributes("/d")->inode_id;
-  InodeId private_id_ = 0;
+  InodeId directory_id_ = 0;
 };
-
-TEST_P(UnsavedMutation, AWatchedRenameIsNotObservableAndIsRepeated) {
-  cluster_.isolate_host(writer_.get_address());
-  const auto outcome = start_rename();
-  const auto lookup = writer_.start_attempt([this](Operation& operation) {
-    return operation.look_up_entry(parent_id_, "new").map([](const InodeView&) {});
-  });
-  const auto creation = start_creation(writer_, cache_.watched_id);
-  cluster_.run_for(1s);
-  EXPECT_FALSE(lookup->has_value());
-  EXPECT_FALSE(creation->has_value());
-  heal_after_expiry();
-  EXPECT_THAT(*outcome, testing::Optional(Succeeds()));
-  EXPECT_EQ(writer_.get_client().get_discard_count(), 0);
-  ASSERT_OK(watcher_.get_attributes("/d/new/file"));
-}
-
-TEST_P(UnsavedMutation, AnEarlierMutationThatHasReturnedIsALoss) {
-  cluster_.isolate_host(writer_.get_address());
-  ASSERT_THAT(*start_creation(writer_, private_id_), testing::Optional(Succeeds()));
-  const auto outcome = start_rename();
-  heal_after_expiry();
-  EXPECT_THAT(*outcome, testing::Optional(FailsWith(std::errc::io_error)));
-  EXPECT_EQ(writer_.get_client().get_discard_count(), 1);
-}
-
-TEST_P(UnsavedMutation, ALaterMutationThatHasReturnedIsALoss) {
-  cluster_.isolate_host(writer_.get_address());
-  const auto outcome = start_rename();
-  ASSERT_THAT(*start_creation(writer_, private_id_), testing::Optional(Succeeds()));
-  heal_after_expiry();
-  EXPECT_THAT(*outcome, testing::Optional(FailsWith(std::errc::io_error)));
-  EXPECT_EQ(writer_.get_client().get_discard_count(), 1);
-}
 
 TEST_P(UnsavedMutation, AClientThatSavesEachMutationRepeatsIt) {
   TestClient& saver = add_writer(cluster_, "/e", {.client = {.saves_each_mutation = true}});
@@ -113,14 +55,30 @@ TEST_P(UnsavedMutation, AClientThatSavesEachMutationRepeatsIt) {
   heal_after_expiry();
   EXPECT_THAT(*outcome, testing::Optional(Succeeds()));
   EXPECT_EQ(saver.get_client().get_discard_count(), 0);
-  ASSERT_OK(watcher_.get_attributes("/e/file"));
+  ASSERT_OK(reader_.get_attributes("/e/file"));
 }
 
 INSTANTIATE_TEST_SUITE_P(EdgeCounts, UnsavedMutation, testing::Values(0, 3));
 
 class EdgeSavedMutation : public UnsavedMutation {};
 
-TEST_P(EdgeSavedMutation, AWatchedRenameThatAnEvictionDiscardsIsALoss) {
+TEST_P(EdgeSavedMutation, ARenameIsNotObservableAndIsRepeated) {
+  cluster_.isolate_host(writer_.get_address());
+  const auto outcome = start_rename();
+  const auto lookup = writer_.start_attempt([this](Operation& operation) {
+    return operation.look_up_entry(parent_id_, "new").map([](const InodeView&) {});
+  });
+  const auto creation = start_creation(writer_, directory_id_);
+  cluster_.run_for(1s);
+  EXPECT_FALSE(lookup->has_value());
+  EXPECT_FALSE(creation->has_value());
+  heal_after_expiry();
+  EXPECT_THAT(*outcome, testing::Optional(Succeeds()));
+  EXPECT_EQ(writer_.get_client().get_discard_count(), 0);
+  ASSERT_OK(reader_.get_attributes("/d/new/file"));
+}
+
+TEST_P(EdgeSavedMutation, ARenameThatAnEvictionDiscardsIsALoss) {
   const SessionId session_id = writer_.get_status().session_id;
   cluster_.cut_site(0);
   const auto outcome = start_rename();

@@ -186,20 +186,6 @@ TEST_F(SpaceTest, GrantOfAnUnresponsiveHolderIsKeptAndTheRequestRefused) {
   EXPECT_EQ(holder.commit_batch(holder.make_charge(2, make_bytes(200))).rejection(), "");
 }
 
-TEST_F(SpaceTest, RecallStopsWaitingForAHolderThatWaitsForSpace) {
-  WireSession holder(cluster_, 0);
-  holder.request_space(2, make_bytes(200), make_bytes(200));
-  proto::ShardRequest request;
-  *request.mutable_space()->mutable_required_total() = encode_space(make_bytes(100));
-  add_session(2).send_shard_request(2, request);
-  cluster_.run_for(seconds(1));
-  ASSERT_GT(holder.get_space_recall_count(), 0);
-  const auto is_late = std::make_shared<bool>(false);
-  cluster_.get_world().schedule_task(seconds(1), [is_late] { *is_late = true; });
-  EXPECT_EQ(holder.request_space(2, make_bytes(300), make_bytes(300)), make_bytes(200));
-  EXPECT_FALSE(*is_late);
-}
-
 TEST_F(SpaceTest, RequestWaitsForTheExpiryOfAHolder) {
   WireSession holder(cluster_, 0);
   holder.request_space(2, make_bytes(200), make_bytes(200));

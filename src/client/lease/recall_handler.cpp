@@ -262,11 +262,6 @@ bool RecallHandler::is_recalling_held_space(ShardId shard_id, uint64_t recall_co
   });
 }
 
-bool RecallHandler::is_recalling_file_space(InodeId inode_id, uint64_t recall_count) const {
-  const auto entry = space_recall_numbers_.find(inode_id);
-  return entry != space_recall_numbers_.end() && entry->second <= recall_count;
-}
-
 bool RecallHandler::is_file_open(InodeId inode_id) const {
   return session_.upper_cache != nullptr && session_.upper_cache->is_file_open(inode_id);
 }

@@ -49,7 +49,6 @@ class RecallHandler {
   // Whether one of the first `recall_count` such recalls is incomplete on the shard. The waiting
   // operations are retried after each.
   [[nodiscard]] bool is_recalling_held_space(ShardId shard_id, uint64_t recall_count) const;
-  [[nodiscard]] bool is_recalling_file_space(InodeId inode_id, uint64_t recall_count) const;
   // Call it when the result of `should_defer` may have changed.
   void start_ready_recalls();
   // Whether a recall of the object is waiting for the write-back of the upper cache.

@@ -272,12 +272,7 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   plan.add_write({offset, end_offset});
   ShardCost need = plan.get_needed_space();
   need.may_overdraw = options.is_write_back;
-  if (Result<void> result =
-          wait_for_space({&need, 1}, /*may_block_page_release=*/options.is_write_back);
-      !result) {
-    waits_for_own_pages_ = waits_for_page_release(*inode);
-    return tl::unexpected(std::move(result.error()));
-  }
+  RETURN_IF_ERROR(wait_for_space({&need, 1}, /*may_block_page_release=*/options.is_write_back));
   plan.update_pages(session_->grants);
   const std::array costs = {plan.get_charge()};
 
@@ -291,13 +286,6 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
     session_->blocks.erase_partial_block(inode_id, run.begin);
   }
   return finish_mutation(mutation, offset);
-}
-
-// Whether the last wait_for_space waits for the recall of space that the pages of `inode` hold.
-bool OperationAttempt::waits_for_page_release(const Inode& inode) const {
-  return state_.space_recall_number && inode.page_reservation &&
-         inode.page_reservation->held_bytes != 0 &&
-         session_->recalls.is_recalling_file_space(inode.inode_id, *state_.space_recall_number);
 }
 
 Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,

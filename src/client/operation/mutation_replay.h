@@ -30,7 +30,6 @@ class MutationReplay final : public Operation {
   // Like every other answer, that of the attempt which applied the mutation.
   [[nodiscard]] bool has_waited() const override { return has_waited_; }
   [[nodiscard]] bool depends_on_other_clients() const override { return false; }
-  [[nodiscard]] bool waits_for_own_pages() const override { return false; }
   [[nodiscard]] const PendingMutation* get_pending_mutation() const override { return &mutation_; }
   Result<InodeView> get_attributes(InodeId inode_id) override;
   Result<InodeView> get_access_attributes(InodeId inode_id) override;

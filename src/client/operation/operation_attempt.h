@@ -49,7 +49,6 @@ class OperationAttempt final : public Operation {
 
   [[nodiscard]] bool has_waited() const override { return has_waited_; }
   [[nodiscard]] bool depends_on_other_clients() const override { return depends_on_other_clients_; }
-  [[nodiscard]] bool waits_for_own_pages() const override { return waits_for_own_pages_; }
   [[nodiscard]] const PendingMutation* get_pending_mutation() const override {
     return state_.replay ? state_.replay->get_pending_mutation() : nullptr;
   }
@@ -107,7 +106,6 @@ class OperationAttempt final : public Operation {
   // `may_block_page_release`.
   Result<void> wait_for_space(std::span<const ShardCost> costs,
                               bool may_block_page_release = false);
-  [[nodiscard]] bool waits_for_page_release(const Inode& inode) const;
   // Succeeds once the reserved pages of the file, if any, can still be written back after its size
   // has changed to `size_bytes`.
   Result<void> adjust_page_reservation(Inode& inode, uint64_t size_bytes);
@@ -161,7 +159,6 @@ class OperationAttempt final : public Operation {
   EntryCheck entry_check_;
   bool has_waited_;
   bool depends_on_other_clients_ = false;
-  bool waits_for_own_pages_ = false;
   bool is_waiting_ = false;
   bool has_mutated_ = false;
   bool is_status_lease_optional_ = false;

@@ -8,14 +8,6 @@
 #include "fuse/process/write_calls.h"
 
 namespace epochfs::fuse {
-namespace {
-
-// Whether another WRITE of the same call can follow one of `size_bytes` that ends at `end_offset`.
-bool may_be_split(RequestKind kind, uint64_t end_offset, uint64_t size_bytes, uint64_t page_bytes) {
-  return kind == RequestKind::kCachedWrite ? end_offset % page_bytes == 0 : size_bytes > page_bytes;
-}
-
-}  // namespace
 
 Result<void> Coherence::write_data(Request& request, client::Operation& operation,
                                    std::string_view data, client::WriteOptions options) {
@@ -61,12 +53,6 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
       request.kind == RequestKind::kCachedWrite && operation.get_pending_mutation() != nullptr;
   request.is_loading = !result && !operation.depends_on_other_clients();
   record_announced_request(request, !result && !request.is_loading);
-  // This part of the call and the drain of its file wait for each other, which needs no probe.
-  if (operation.waits_for_own_pages() && belongs_to_resize(request)) {
-    PROBE("fuse.refused_write_stalled");
-    locked_resizes_.at(inode_id).stall_sequence = ++last_sequence_;
-    schedule_drain_review();
-  }
   if (result || operation.get_pending_mutation() != nullptr) {
     track_locked_resize(request, range.end);
   }
@@ -81,7 +67,9 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   ASSIGN_OR_RETURN(const uint64_t offset, std::move(result));
   request.is_written = true;
   request.is_relocated = offset != range.begin;
-  const bool may_continue = may_be_split(request.kind, range.end, data.size(), options_.page_bytes);
+  const bool may_continue = request.kind == RequestKind::kCachedWrite
+                                ? range.end % options_.page_bytes == 0
+                                : data.size() > options_.page_bytes;
   locked_resizes_.at(inode_id).append_end_offset =
       options.is_append && may_continue ? std::optional(offset + data.size()) : std::nullopt;
   ++inode->change_count;

@@ -127,18 +127,6 @@ Space ShardLedger::get_required_space(const Waiter& waiter) const {
   return waiter.required_total - accounts_.get_grant(waiter.session_id).granted_total;
 }
 
-// Returns the sessions with a waiter that neither the free space nor the pool can serve.
-std::set<SessionId> ShardLedger::find_blocked_sessions() const {
-  std::set<SessionId> session_ids;
-  for (const Waiter& waiter : waiters_) {
-    if (pool_.is_completed(waiter.exchange_number) &&
-        !get_obtainable_space().covers(get_required_space(waiter))) {
-      session_ids.insert(waiter.session_id);
-    }
-  }
-  return session_ids;
-}
-
 Space ShardLedger::get_speculative_space(const Waiter& waiter) const {
   // A grant that is issued during a reclaim would escape its recall.
   if (reclaimer_.has_requests()) {
@@ -274,7 +262,7 @@ void ShardLedger::schedule_update() {
 void ShardLedger::update_waiters() {
   grant_free_space(true);
   enforce_disk_limit();
-  reclaimer_.serve_requests(find_blocked_sessions());
+  reclaimer_.serve_requests();
   escalate_waiters();
   if (has_excess_allowance()) {
     PROBE("space.excess_allowance_returned");

@@ -4,7 +4,6 @@
 #include <list>
 #include <map>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -62,7 +61,6 @@ class ShardLedger final : public SpaceLedger {
   };
 
   [[nodiscard]] Space get_required_space(const Waiter& waiter) const;
-  [[nodiscard]] std::set<SessionId> find_blocked_sessions() const;
   // What the waiter asks for beyond the required space.
   [[nodiscard]] Space get_speculative_space(const Waiter& waiter) const;
   [[nodiscard]] Space get_grantable_disk_space() const;

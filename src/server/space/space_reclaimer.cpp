@@ -35,10 +35,10 @@ void SpaceReclaimer::add_request(const proto::ReclaimRequest& request, PeerRespo
   send_recalls();
 }
 
-void SpaceReclaimer::serve_requests(const std::set<SessionId>& blocked_session_ids) {
+void SpaceReclaimer::serve_requests() {
   for (auto request = requests_.begin(); request != requests_.end();) {
     if (!request->exchange_number) {
-      update_request(*request, blocked_session_ids);
+      update_request(*request);
     }
     if (request->exchange_number && pool_.is_completed(*request->exchange_number)) {
       proto::PeerReply reply;
@@ -73,8 +73,7 @@ void SpaceReclaimer::forget_holder(SessionId session_id) {
   abandon_flushes(session_id);
 }
 
-void SpaceReclaimer::update_request(Request& request,
-                                    const std::set<SessionId>& blocked_session_ids) {
+void SpaceReclaimer::update_request(Request& request) {
   if (accounts_.get_free_space() != Space{}) {
     accounts_.return_free_space();
     pool_.request_exchange();
@@ -92,11 +91,8 @@ void SpaceReclaimer::update_request(Request& request,
   if (is_late) {
     request.unflushed_session_ids.clear();
   }
-  const bool awaits_grant = std::ranges::any_of(request.recalled_totals, [&](const auto& element) {
-    return !blocked_session_ids.contains(element.first);
-  });
-  const bool may_return_more =
-      awaits_grant || !request.unflushed_session_ids.empty() || is_erasure_pending_;
+  const bool may_return_more = !request.recalled_totals.empty() ||
+                               !request.unflushed_session_ids.empty() || is_erasure_pending_;
   if (!may_return_more || is_late ||
       accounts_.get_returned_total().covers(request.target_returned_total)) {
     request.reply.set_may_return_more(may_return_more);

@@ -34,9 +34,7 @@ class SpaceReclaimer {
   void add_request(const proto::ReclaimRequest& request, PeerResponder responder,
                    const std::set<SessionId>& waiting_session_ids);
   // Must be called after each change to the accounts and each exchange with the pool.
-  // `blocked_session_ids` wait for a reclaim themselves. No request waits for their grants, because
-  // a write that waits for space can block the release of the space that pages hold.
-  void serve_requests(const std::set<SessionId>& blocked_session_ids);
+  void serve_requests();
   // Reports that the shard has applied what the session had accepted when it received `flush_id`.
   void record_flush(SessionId session_id, uint64_t flush_id);
   void set_erasure_pending(bool is_pending) { is_erasure_pending_ = is_pending; }
@@ -63,7 +61,7 @@ class SpaceReclaimer {
     TimePoint report_time;
   };
 
-  void update_request(Request& request, const std::set<SessionId>& blocked_session_ids);
+  void update_request(Request& request);
   void abandon_flushes(SessionId session_id);
   void record_delivery(SessionId session_id, bool is_active);
   [[nodiscard]] Space get_expected_space(const Request& request) const;

@@ -4,10 +4,12 @@ Trigger: a file has one dirty mapped page. Its mount is isolated, and renames an
 working directory on a second mount. After the expiry, the second mount overwrites the file.
 Expected: a load from another page waits, raises SIGBUS or returns the new data.
 Control: there is no rename.
+With --sync-always the mounts have that option.
 """
 
 import mmap
 import os
+import sys
 
 from support.cluster import start_cluster
 from support.files import write_file
@@ -34,7 +36,8 @@ def load_byte():
 
 def run_case():
     options = ["--servers=1", "--shards=1", "--edges=1", "--rtt=2ms", "--lease=15s"]
-    with start_cluster(*options, "-o", "busy_poll=0") as cluster:
+    mount_options = "busy_poll=0,sync=always" if "--sync-always" in sys.argv else "busy_poll=0"
+    with start_cluster(*options, "-o", mount_options) as cluster:
         top, remote_top = cluster.get_path(0, "top"), cluster.get_path(1, "top")
         os.makedirs(f"{top}/first")
         write_file(f"{top}/first/file", b"o" * FILE_BYTES)
