@@ -14,6 +14,11 @@ class UnsavedMutation : public testing::TestWithParam<uint32_t> {
     ASSERT_OK(writer_.rename_path("/d/old", "/d/new"));
     ASSERT_OK(writer_.rename_path("/d/new", "/d/old"));
     ASSERT_OK(writer_.flush_mutations());
+    mapped_id_ = writer_.create_file("/d/mapped").value();
+    ASSERT_OK(writer_.run_attempt(
+        [this](Operation& operation) { return operation.write_data(mapped_id_, 0, "old", {}); }));
+    ASSERT_OK(writer_.run_attempt(
+        [this](Operation& operation) { return operation.reserve_pages(mapped_id_, 0, 3); }));
   }
 
   auto start_rename() {
@@ -31,6 +36,14 @@ class UnsavedMutation : public testing::TestWithParam<uint32_t> {
     });
   }
 
+  // Unlike other mutations of `writer_`, it returns before its save.
+  auto start_write_back() {
+    return writer_.start_attempt([this](Operation& operation) {
+      return operation.write_data(mapped_id_, 0, "new", {.is_write_back = true}).map([](uint64_t) {
+      });
+    });
+  }
+
   void heal_after_expiry() {
     cluster_.run_for(40s);
     cluster_.heal_all_cuts();
@@ -42,7 +55,24 @@ class UnsavedMutation : public testing::TestWithParam<uint32_t> {
   TestClient& reader_ = cluster_.add_client();
   const InodeId parent_id_ = writer_.get_attributes("/d")->inode_id;
   InodeId directory_id_ = 0;
+  InodeId mapped_id_ = 0;
 };
+
+TEST_P(UnsavedMutation, ARenameIsNotObservableAndIsRepeated) {
+  cluster_.isolate_host(writer_.get_address());
+  const auto outcome = start_rename();
+  const auto lookup = writer_.start_attempt([this](Operation& operation) {
+    return operation.look_up_entry(parent_id_, "new").map([](const InodeView&) {});
+  });
+  const auto creation = start_creation(writer_, directory_id_);
+  cluster_.run_for(1s);
+  EXPECT_FALSE(lookup->has_value());
+  EXPECT_FALSE(creation->has_value());
+  heal_after_expiry();
+  EXPECT_THAT(*outcome, testing::Optional(Succeeds()));
+  EXPECT_EQ(writer_.get_client().get_discard_count(), 0);
+  ASSERT_OK(reader_.get_attributes("/d/new/file"));
+}
 
 TEST_P(UnsavedMutation, AClientThatSavesEachMutationRepeatsIt) {
   TestClient& saver = add_writer(cluster_, "/e", {.client = {.saves_each_mutation = true}});
@@ -58,25 +88,27 @@ TEST_P(UnsavedMutation, AClientThatSavesEachMutationRepeatsIt) {
   ASSERT_OK(reader_.get_attributes("/e/file"));
 }
 
+TEST_P(UnsavedMutation, AnEarlierMutationThatHasReturnedIsALoss) {
+  cluster_.isolate_host(writer_.get_address());
+  ASSERT_THAT(*start_write_back(), testing::Optional(Succeeds()));
+  const auto outcome = start_rename();
+  heal_after_expiry();
+  EXPECT_THAT(*outcome, testing::Optional(FailsWith(std::errc::io_error)));
+  EXPECT_EQ(writer_.get_client().get_discard_count(), 1);
+}
+
+TEST_P(UnsavedMutation, ALaterMutationThatHasReturnedIsALoss) {
+  cluster_.isolate_host(writer_.get_address());
+  const auto outcome = start_rename();
+  ASSERT_THAT(*start_write_back(), testing::Optional(Succeeds()));
+  heal_after_expiry();
+  EXPECT_THAT(*outcome, testing::Optional(FailsWith(std::errc::io_error)));
+  EXPECT_EQ(writer_.get_client().get_discard_count(), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(EdgeCounts, UnsavedMutation, testing::Values(0, 3));
 
 class EdgeSavedMutation : public UnsavedMutation {};
-
-TEST_P(EdgeSavedMutation, ARenameIsNotObservableAndIsRepeated) {
-  cluster_.isolate_host(writer_.get_address());
-  const auto outcome = start_rename();
-  const auto lookup = writer_.start_attempt([this](Operation& operation) {
-    return operation.look_up_entry(parent_id_, "new").map([](const InodeView&) {});
-  });
-  const auto creation = start_creation(writer_, directory_id_);
-  cluster_.run_for(1s);
-  EXPECT_FALSE(lookup->has_value());
-  EXPECT_FALSE(creation->has_value());
-  heal_after_expiry();
-  EXPECT_THAT(*outcome, testing::Optional(Succeeds()));
-  EXPECT_EQ(writer_.get_client().get_discard_count(), 0);
-  ASSERT_OK(reader_.get_attributes("/d/new/file"));
-}
 
 TEST_P(EdgeSavedMutation, ARenameThatAnEvictionDiscardsIsALoss) {
   const SessionId session_id = writer_.get_status().session_id;
