@@ -74,10 +74,10 @@ class HoleScanner {
   HoleScanner(AdminConnection& connection, const proto::ObjectChange& change)
       : connection_(connection), change_(change) {}
 
-  // Returns the first offset from `offset` on that may have data, or at least `end_offset`.
-  // `offset` must not decrease between calls.
+  // Returns the first offset from `offset` on that may have data, or at least `end_offset` or the
+  // size of the file. `offset` must not decrease between calls.
   uint64_t skip_holes(uint64_t offset, uint64_t end_offset) {
-    while (offset < end_offset) {
+    while (offset < std::min(end_offset, size_bytes_)) {
       const uint64_t index = offset / kBlockBytes;
       if (index >= end_index_ && !list_blocks(index)) {
         break;
@@ -103,6 +103,7 @@ class HoleScanner {
     Result<void> result =
         connection_.run_operation([&](client::Operation& operation) -> Result<void> {
           ASSIGN_OR_RETURN(const client::InodeView view, get_base_attributes(operation, change_));
+          size_bytes_ = view.get_size_bytes();
           first_index = find_block(view.status->holes(), first_index, false);
           ASSIGN_OR_RETURN(
               indexes, operation.list_stored_blocks(change_.inode_id(), first_index, block_count_));
@@ -124,6 +125,7 @@ class HoleScanner {
   const proto::ObjectChange& change_;
   std::vector<uint64_t> stored_indexes_;  // Of the latest range, which ends at `end_index_`.
   uint64_t end_index_ = 0;
+  uint64_t size_bytes_ = UINT64_MAX;       // Of the committed file, once it is known.
   uint32_t block_count_ = kMinBlockCount;  // Of the next range.
 };
 
