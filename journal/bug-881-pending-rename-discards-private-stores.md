@@ -16,9 +16,17 @@ By the code: the `rename` is a pending mutation, and blocks the directory's acce
 end of the lease waits for that key in `LeaseCheck::require_pins`, so it never reaches the edges. `handle_rename` writes back
 first only for a move between directories.
 
-## Attempts
+## Failed attempts
 
-None.
+Every rename of a directory was made to write back all mapped files first. That fixed this script and the remainder of bug 880.
+It was undone, because an independent tester (a model) showed four regressions:
+
+- A direct read into an unrelated mapping silently lost 1 to 8 MB in 5 of 6 runs, as in bug 11.
+- A private rename waited 24 s for a dead mount that had an unrelated mapped file open.
+- Beside a dirty mapping of 256 MiB, the rename of an empty directory took 2 to 12 s instead of 0.3 s.
+- In a short cut with a contended mapping, a private rename and a later private save blocked.
+
+Writing back only the files beneath the directory was not tried.
 
 ## Tests
 

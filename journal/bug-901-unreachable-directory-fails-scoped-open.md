@@ -20,7 +20,9 @@ By the code: since the fix of [bug 886](bug-886-returned-directory-stays-unreach
 
 ## Attempts
 
-None.
+The script still failed with the timeout restored, and with the whole fix of bug 886 undone, so neither change was kept. The regression
+therefore probably comes from the fix of bug 746, which stays because that bug could delete the wrong files. Skipping the move of a
+directory that is already unreachable was not tried.
 
 ## Tests
 

@@ -16,7 +16,7 @@ Unknown. The durations would fit drains that wait for `kProbeInterval`, because 
 
 ## Attempts
 
-None.
+None, for lack of time.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 905: `admin export` scans beyond the committed size of a file
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -15,9 +15,9 @@ the fix of bug 834: an earlier build takes under 1 s.
 `copy_base_content` passes `base_bytes`, which derives from the new size, to `HoleScanner::skip_holes`. The committed
 status lists no hole beyond its own size, so the scanner asks for that range too, 2 GiB at a time.
 
-## Attempts
+## Fix
 
-None.
+The scanner stops at the committed size, at no cost. The script then passes.
 
 ## Tests
 

@@ -16,7 +16,7 @@ concurrent imports of a tree with hard links gave that error 6 times in 12 round
 
 ## Attempts
 
-None.
+None, for lack of time.
 
 ## Tests
 

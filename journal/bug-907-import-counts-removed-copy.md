@@ -15,7 +15,7 @@ The open file still accepts writes. A new file has no temporary name, so no rena
 
 ## Attempts
 
-None.
+None, for lack of time.
 
 ## Tests
 

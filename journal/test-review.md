@@ -155,3 +155,8 @@ Five of those seeds fail at 988e5f02 for other reasons, and CI runs none of them
 | 5996 | An old time of a directory after a killed `link` |
 | 8470, 6000003660, 6000007482 | `EIO` of a load, a store and a write. Not traced. |
 | 6000008880 | `ENOSPC` of a read. Not traced. |
+
+## Changes from 2d2b3ca to 1f7497d
+
+Independent testers (models) read them, and found no earlier test weaker. Undoing a part of the fix of bug 761 had removed three
+cases of `unsaved_mutation_test.cpp` whose behaviour remains. They were restored for `sync=always`, without a second review.
