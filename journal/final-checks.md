@@ -31,7 +31,7 @@ the server does not erase its copies is unknown. The audit is unchanged, and the
 | 109, 116 | Known issues. |
 | 93 | A call exceeded 11 s under that load; see its file. |
 | 136 | A `cp` of its setup timed out. Its adapted script passes, but failed once at a load average above 300. |
-| 19 | It failed once, and then passed 6 runs, as did 2d2b3ca. Other tests were copying its mount namespace, which [makes `umount` return at once](bug-019-umount-without-save.md). That cause is not confirmed. |
+| 19 | It failed once, and then passed 6 runs, as did 2d2b3ca. Other tests were copying its mount namespace, which [makes `umount` return at once](bugs/bug-019-umount-without-save.md). That cause is not confirmed. |
 
 ## Leads without a script
 

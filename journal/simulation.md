@@ -325,10 +325,10 @@ These failures were open in 0.2.0. A seed replays only at its own commit, so dir
 
 | Check, seed and commit | Symptom | State | Directed test |
 |---|---|---|---|
-| Promise checker, one hour at 48 MiB, 6dd348a | `ftruncate` fails with `EIO` after an office cut, and nothing was discarded | [Bug 56](bug-056-truncation-fails-after-cut.md), fixed | `ATruncationOfCleanPagesSucceedsInTheNextSession` |
-| `simulate_mounts` 95978369 at cfb5d4e | `stat` finds a replaced file after two concurrent lookups | [Bug 71](bug-071-lookups-keep-replaced-name.md), fixed | `NeitherOfTwoLookupsOfAChangedOpenFileGetsATimeout` |
-| `simulate_mounts` 4703499 at 7465caa, 1090226321 at 137d903 | `ESTALE` from an `open` that gets two placeholders, probably because the daemon cannot inspect it | [Bug 72](bug-072-estale-after-second-race.md), partly fixed | None for two placeholders. `test_a_hidden_mkdir_of_a_moved_directory_gets_no_estale` is the expected failure for a hidden caller. |
-| `simulate_mounts` 4801616 at 7465caa | A store to the page of a failed `write` is lost | [Bug 25](bug-025-store-beside-write.md), partly fixed | `ALoadDoesNotShowAKilledCachedWrite`, an expected failure, shows such a page |
-| `simulate` 90625770 at 137d903, which still had the [hot names](hot-names.md) | An operation takes 20 s without a fault | Not diagnosed; see [bug 120](bug-120-lost-wake-up.md) | None. The simulator fails any run with such an operation. |
+| Promise checker, one hour at 48 MiB, 6dd348a | `ftruncate` fails with `EIO` after an office cut, and nothing was discarded | [Bug 56](bugs/bug-056-truncation-fails-after-cut.md), fixed | `ATruncationOfCleanPagesSucceedsInTheNextSession` |
+| `simulate_mounts` 95978369 at cfb5d4e | `stat` finds a replaced file after two concurrent lookups | [Bug 71](bugs/bug-071-lookups-keep-replaced-name.md), fixed | `NeitherOfTwoLookupsOfAChangedOpenFileGetsATimeout` |
+| `simulate_mounts` 4703499 at 7465caa, 1090226321 at 137d903 | `ESTALE` from an `open` that gets two placeholders, probably because the daemon cannot inspect it | [Bug 72](bugs/bug-072-estale-after-second-race.md), partly fixed | None for two placeholders. `test_a_hidden_mkdir_of_a_moved_directory_gets_no_estale` is the expected failure for a hidden caller. |
+| `simulate_mounts` 4801616 at 7465caa | A store to the page of a failed `write` is lost | [Bug 25](bugs/bug-025-store-beside-write.md), partly fixed | `ALoadDoesNotShowAKilledCachedWrite`, an expected failure, shows such a page |
+| `simulate` 90625770 at 137d903, which still had the [hot names](hot-names.md) | An operation takes 20 s without a fault | Not diagnosed; see [bug 120](bugs/bug-120-lost-wake-up.md) | None. The simulator fails any run with such an operation. |
 
 At cfb5d4e, 1 of 148,600 seeds of the kernel model and 0 of 16,200 of the cluster failed.

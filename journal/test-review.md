@@ -38,7 +38,7 @@ By a reviewer (a model) who wrote none of these changes. The verdicts come from 
 | Commit | Verdict |
 |---|---|
 | dbd3a0f | Stricter than its parent, which called the collector. Weaker than 0.2.0 in one respect: it does not show that an idle store reclaims space by itself. That is the collector's job, which `GarbageCollection` tests. |
-| aeb1a56 | Stricter. A run of its restricted calls on a full file system showed that it would fail at random on [bug 490](bug-490-forbidden-link-gives-enospc.md). It can also fail a correct system if the machine starves a daemon beyond its lease of 3 s, or if an error is noticed over 10 s after its fault. |
+| aeb1a56 | Stricter. A run of its restricted calls on a full file system showed that it would fail at random on [bug 490](bugs/bug-490-forbidden-link-gives-enospc.md). It can also fail a correct system if the machine starves a daemon beyond its lease of 3 s, or if an error is noticed over 10 s after its fault. |
 | 4931558 | Stricter, and fixed seeds cannot fail at random. Its bound on the usage omits names and extended attributes, and it assumes a recovery in 2 s, so a new seed can fail falsely. |
 | 2e2a99b | Stricter. Its cluster tests depend on no timing. The test of reads beside renames accepted any content that nobody had written; it now fails on that. |
 
@@ -126,12 +126,12 @@ By a reviewer (a model) who wrote none of the changes in this table.
 
 Such a hang of the script of bug 351 occurred in 5 of 15 runs. Four were inspected, and none had a slow `rename`. The
 lookup that should be unrelated waited in the root, behind it an invalidation waited for a directory's lock, and the callers
-continued once the cut was healed. That matches [bug 109](bug-109-blocked-lookup-blocks-siblings.md). The script now opens that lookup's parent
+continued once the cut was healed. That matches [bug 109](bugs/bug-109-blocked-lookup-blocks-siblings.md). The script now opens that lookup's parent
 before the cut. Of 24 runs none hung, and 11 showed bug 351.
 
 At 2e7b8d70, at load averages above 100 on 32 cores, `io_uring_write_zeroes_saved_append.py` took 22 to 150 s, and exceeded its
 timeout of 120 s in 1 of 12 runs. That run was not traced. In others, single appends took up to 3.4 s. With the fix of
-[bug 702](bug-702-unknown-writers-fail-fills.md), 12 runs took 23 to 42 s. The timeout is unchanged.
+[bug 702](bugs/bug-702-unknown-writers-fail-fills.md), 12 runs took 23 to 42 s. The timeout is unchanged.
 
 ## Tests that had never been seen to fail
 

@@ -19,7 +19,7 @@ The daemon moves the dentry into a private directory, whose requests fail with `
 gives `ENOENT`, as in a bind mount. The directory stays usable, and gets its path back when it returns.
 
 `getcwd` gives a path through `.epochfs-unreachable`, which leads nowhere, where a bind mount gives `ENOENT`. The
-[missed updates](../docs/kernel-caches.md#watched-objects) of bug 70 apply, such as a new path that the credential may not search.
+[missed updates](../../docs/kernel-caches.md#watched-objects) of bug 70 apply, such as a new path that the credential may not search.
 
 ## Rejected options and failed attempts
 

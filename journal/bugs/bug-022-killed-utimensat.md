@@ -30,6 +30,6 @@ office were replaced.
 
 ## Cost
 
-Mounts that set the times of one file take turns, as in 0.1.0. [Hot files](hot-files.md) has the earlier
+Mounts that set the times of one file take turns, as in 0.1.0. [Hot files](../hot-files.md) has the earlier
 measurements. A cut office delays such a call until its expiry. This touches the hits in a shared ccache
 directory.

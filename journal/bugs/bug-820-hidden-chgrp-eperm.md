@@ -8,7 +8,7 @@ Found by an independent tester (a model).
 
 With the daemon in its own PID namespace, an owner's `chown` to one of its supplementary groups failed with `EPERM`.
 That happened after another mount's `chmod`, and for `fchown` also after the caller's own change of the ACL.
-[Processes](../docs/processes.md#what-the-daemon-reads-from-proc) promises a restart of such a call, or `ESTALE` without a path.
+[Processes](../../docs/processes.md#what-the-daemon-reads-from-proc) promises a restart of such a call, or `ESTALE` without a path.
 
 ## Cause
 

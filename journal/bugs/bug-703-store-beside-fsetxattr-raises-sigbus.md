@@ -33,5 +33,5 @@ None.
 ## What remains
 
 Neither check can see a thread outside the daemon's PID namespace, which keeps
-[its limit](../docs/posix.md#across-mounts).
+[its limit](../../docs/posix.md#across-mounts).
 `tests/reproducers/programs/hidden_attribute_changes_cause_sigbus.py` is the expected failure.

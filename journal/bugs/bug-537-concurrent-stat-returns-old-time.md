@@ -11,7 +11,7 @@ After a `setxattr` on the same mount, one `stat` returned the previous change ti
 ## Cause
 
 Not confirmed. The kernel marks attributes valid before it stores them, and reads them without a lock; see
-[kernel-model.md](kernel-model.md#one-old-change-time-on-linux-61).
+[kernel-model.md](../kernel-model.md#one-old-change-time-on-linux-61).
 
 ## Attempts
 

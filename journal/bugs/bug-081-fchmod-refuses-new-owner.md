@@ -22,7 +22,7 @@ working directory or a mount point, so every directory that a kernel knows is wa
 
 No request reports an `O_PATH` descriptor, an open special file, or a bind mount of a file either. Watching every known
 file would cover them. It was rejected, because `chown -R` would take several round trips for each file that another
-mount has only listed. The cases of a [missed update](../docs/kernel-caches.md#watched-objects) remain too.
+mount has only listed. The cases of a [missed update](../../docs/kernel-caches.md#watched-objects) remain too.
 
 ## Tests
 

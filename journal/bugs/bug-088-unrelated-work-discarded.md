@@ -33,7 +33,7 @@ descriptors failed for good anyway. Other calls that meet the old inode get `EST
 The first version applied to any file that only holders had open. A read-write `open` by another process revoked their kernel inode, and
 restarted with a new one. That process could then map the file. But an `O_PATH` descriptor of a third process
 gave `EIO` for good, and so did the holder's descriptor after it had closed its lock file. Both work today, so
-the change was undone. [Process rules](process-rules.md) lists earlier attempts.
+the change was undone. [Process rules](../process-rules.md) lists earlier attempts.
 
 ## What remains
 

@@ -26,7 +26,7 @@ A rename of a directory that another kernel knows returns once that daemon has l
 
 ## What remains
 
-After a [missed update](../docs/kernel-caches.md#watched-objects), `getcwd` gives the old path until the lookup, because
+After a [missed update](../../docs/kernel-caches.md#watched-objects), `getcwd` gives the old path until the lookup, because
 `d_path` sends no request. `..` then does too for a caller that the daemon cannot inspect.
 
 ## Tests

@@ -9,7 +9,7 @@ The project's own journal listed it as a limit.
 ## How it showed
 
 On Linux 6.1, before the watchdog existed, a thread and two callers survived `SIGKILL`; see
-[process-rules.md](process-rules.md). One attempt on Linux 7.3, with three blocked `mkdir` calls and both
+[process-rules.md](../process-rules.md). One attempt on Linux 7.3, with three blocked `mkdir` calls and both
 processes killed, did not hang. A mount without root and without a watchdog did, twice, when it was killed during a
 cut while a thread of the daemon waited for its own GETATTR.
 
