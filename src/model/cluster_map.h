@@ -18,7 +18,7 @@ inline constexpr uint32_t kMaxShardCount = 1024;
 inline constexpr uint32_t kMaxEdgesPerSite = 9;
 inline constexpr size_t kMaxClusterNameLength = 63;
 // The newest version of the stored formats that this program reads and writes.
-inline constexpr uint32_t kLatestFormatVersion = 3;
+inline constexpr uint32_t kLatestFormatVersion = 4;
 
 [[nodiscard]] inline uint32_t get_format_version(const proto::ClusterMap& map) {
   return std::max(map.format_version(), 1U);

@@ -52,7 +52,7 @@ def test_rolling_upgrade_under_load_causes_no_error(old_cluster):
                 wait_for_progress()
                 cluster.kill_node(name, signal.SIGTERM)
                 cluster.up()
-            wait_until(lambda: get_membership(cluster)["format_version"] == 3)
+            wait_until(lambda: get_membership(cluster)["format_version"] == 4)
             wait_for_progress()
         finally:
             stop_event.set()
