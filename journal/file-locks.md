@@ -40,7 +40,7 @@ saved data, and a cut-off office does not block locks on files that it was not c
 
 **Read-only opens still skip FLUSH**, which is the only request that names the process that closes a
 descriptor. FLUSH is turned on for files that have seen an `fcntl` call, and RELEASE removes whatever
-was set through the descriptor. docs/architecture.md lists the remaining difference.
+was set through the descriptor. docs/internals/file-locks.md lists the remaining difference.
 
 **`EDEADLK` on one mount.** FUSE does not say whether a lock is a POSIX or an open file description
 lock, and Linux detects deadlocks only among the former. The first release therefore detected none. The

@@ -6,7 +6,7 @@ A build makes millions of lookups and mutations, and a round trip costs 40 ms, s
 must run under leases that the client already holds. One shard may have 1,000 holders on the same
 tree. A new leader must serve at once, so leases are replicated, and their records must stay few.
 
-`docs/architecture.md` describes the result. The decisions in the next two sections were made by
+`docs/internals/leases.md` describes the result. The decisions in the next two sections were made by
 reasoning; only the section "Measurements" has numbers.
 
 ## Protocol

@@ -11,7 +11,7 @@ three defects:
 - It fetched in `readdir` order only, so a directory larger than the cache was fetched again and again.
 - A cold build waited 15 s longer than a warm one.
 
-`docs/architecture.md` describes the result. Unless stated, figures are from a local cluster at 40 ms
+`docs/internals/prefetch.md` describes the result. Unless stated, figures are from a local cluster at 40 ms
 and 1 Gbit/s on one 8-core virtual machine, with `close=async` and `disk_cache=8GiB`. Its wall times
 vary by 20% between runs; the waiting times and byte counts vary much less. *Waiting* is
 `prefetch.wait_duration_ms`.

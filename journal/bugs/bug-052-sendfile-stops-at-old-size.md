@@ -16,7 +16,7 @@ change.
 
 ## Fix
 
-A session that releases an open file [watches](../../docs/architecture.md#watches) it. A resize of a watched file is a pending
+A session that releases an open file [watches](../../docs/internals/leases.md#watches) it. A resize of a watched file is a pending
 mutation that returns once each watcher has updated its kernel. This replaces the polling of committed sizes.
 
 - The watcher reads the committed size itself. That costs a round trip, but the shard checks the path of a restricted

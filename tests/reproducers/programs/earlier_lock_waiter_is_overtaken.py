@@ -2,7 +2,7 @@
 
 Trigger: no fault. A process on mount 0 holds a flock. Three processes wait for it, 1 s apart: the
 first on mount 0, the others on mounts 1 and 2. The holder then unlocks.
-Expected: they get the lock in order of arrival, as docs/architecture.md states.
+Expected: they get the lock in order of arrival, as docs/internals/file-locks.md states.
 Control: the first waiter is on mount 3.
 """
 
