@@ -1,6 +1,6 @@
 # Bug 880: a waiting `rename` keeps stale mapped pages after the expiry
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -18,10 +18,12 @@ that write-back, so the other pages stay cached until the cut ends. Bug 881 has 
 
 ## Fix
 
-That part of the fix of [bug 761](bug-761-discarded-rename-needs-recover.md) was undone, at the cost of reopening that bug.
-The wait remains with `sync=always`: the script's option `--sync-always` is an expected failure.
+A write-back no longer waits for an ancestor; see [bug 881](bug-881-pending-rename-discards-private-stores.md).
+
+It had the same wait behind a pending or unsaved mutation of its own file. Once a renewal is overdue, it now follows that mutation in an
+epoch without edge backing. After a short cut both commit. After an expiry the store is discarded, as the waiting one was.
 
 ## Tests
 
-`tests/reproducers/faults/waiting_rename_keeps_stale_mapping.py` showed it in 3 of 3 runs. The control and the build before
-0835e85b passed one run each. A draft gave the same results with and without edges.
+`tests/reproducers/faults/waiting_rename_keeps_stale_mapping.py` failed before with `--sync-always`, also with `--write`, and passes. See also
+`MappingCut.AWriteBackWaitsForAPendingChangeOfItsFileOnlyWithinTheLease`.

@@ -1,6 +1,6 @@
 # Bug 881: a pending `rename` makes a cut discard the stores to a private file
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -26,9 +26,13 @@ It was undone, because an independent tester (a model) showed four regressions:
 - Beside a dirty mapping of 256 MiB, the rename of an empty directory took 2 to 12 s instead of 0.3 s.
 - In a short cut with a contended mapping, a private rename and a later private save blocked.
 
-Writing back only the files beneath the directory was not tried.
+## Fix
+
+A write-back waits for no pending change of an ancestor. That call has not returned and nothing can observe it, so each store may be
+ordered before it. Recovery can apply the write-back without it: the session holds the pins of the old path until the change is committed.
+The first plan exempted only a rename within one parent, but the argument covers a move, `chmod` and `chown` too, and needs no flag.
 
 ## Tests
 
-`tests/reproducers/faults/pending_rename_discards_private_stores.py` showed it in 2 of 2 runs, and in one with the build before
-0835e85b. A draft showed it in 3 of 3. The controls of both passed one run each.
+`tests/reproducers/faults/pending_rename_discards_private_stores.py` failed before and passes.
+`MappingCut.AWriteBackBeneathAPendingRenameIsSavedOnTheEdges` is the same case in the simulator.

@@ -98,6 +98,45 @@ TEST_F(MappingCut, ALostWriteBackLeavesNoRejectedSession) {
   EXPECT_FALSE(cluster_.query_session(session_id)->has_rejected_epoch());
 }
 
+TEST_F(MappingCut, AWriteBackBeneathAPendingRenameIsSavedOnTheEdges) {
+  for (int round = 0; round < 8; ++round) {
+    ASSERT_OK(other_.create_directory(fmt::format("/other-{}", round)));
+    ASSERT_OK(mapper_.rename_path("/d", "/e"));
+    ASSERT_OK(mapper_.rename_path("/e", "/d"));
+  }
+  ASSERT_OK(reserve_pages());
+  cluster_.cut_site(0);
+  const Sequence previous_sequence = mapper_.get_status().accepted_sequence;
+  const auto rename = mapper_.start_attempt([](Operation& operation) {
+    return operation.rename_entry(kRootInodeId, "d", kRootInodeId, "e", RenameMode::kReplace);
+  });
+  ASSERT_EQ(mapper_.get_status().accepted_sequence, previous_sequence + 1);
+  ASSERT_OK(write_back_page(0));
+  cluster_.run_for(40s);
+  ASSERT_FALSE(rename->has_value());
+  cluster_.heal_all_cuts();
+  cluster_.run_for(20s);
+  EXPECT_THAT(*rename, testing::Optional(Succeeds()));
+  EXPECT_EQ(other_.read_file("/e/mapped"), content_);
+  EXPECT_EQ(mapper_.get_client().get_discard_count(), 0);
+}
+
+TEST_F(MappingCut, AWriteBackWaitsForAPendingChangeOfItsFileOnlyWithinTheLease) {
+  share_file();
+  const SessionId session_id = mapper_.get_status().session_id;
+  cluster_.cut_site(0);
+  const auto change = mapper_.start_attempt([this](Operation& operation) {
+    return operation.set_attributes(file_id_, {.access_time_ns = 1}).map([](const InodeView&) {});
+  });
+  ASSERT_OK(write_back_page(0));
+  EXPECT_TRUE(mapper_.get_status().is_lease_valid);
+  ASSERT_FALSE(change->has_value());
+  cluster_.heal_all_cuts();
+  EXPECT_EQ(other_.read_file("/d/mapped"), content_);
+  EXPECT_THAT(*change, testing::Optional(Succeeds()));
+  EXPECT_EQ(mapper_.get_status().session_id, session_id);
+}
+
 TEST(SavedMutations, AWriteBackIsSavedWithoutACaller) {
   SimulatedCluster cluster;
   TestClient& mapper = add_writer(

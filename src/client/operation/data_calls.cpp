@@ -206,8 +206,8 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
                                         : 0);
   const bool is_access_changed = has_privileges(cached, mode_bits_to_clear);
   if (options.is_write_back) {
-    check.require_write_back(inode_id, is_access_changed);
     check.skip_commit_wait();
+    check.require_write_back(inode_id, is_access_changed);
   } else {
     check.require_object_change(inode_id, is_access_changed);
   }

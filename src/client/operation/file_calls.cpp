@@ -67,6 +67,9 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
     RETURN_IF_ERROR(wait_for_space(costs));
   }
 
+  if (changes.user_id || changes.group_id) {
+    check.record_owner_or_path_change(*inode);
+  }
   check.record_new_size(*inode, changes.size_bytes.value_or(inode->status.size_bytes()));
   Mutation mutation = begin_mutation(check, costs);
   mutation.change_status(*inode);

@@ -88,6 +88,13 @@ void LeaseCheck::require_data(InodeId inode_id) {
 void LeaseCheck::require_committed(const KeyRange& range) {
   if (const Sequence sequence = session_.pending_mutations.find_last_mutation(range);
       sequence != 0) {
+    if (skips_commit_wait_ && session_.lease.is_renewal_overdue()) {
+      // A waiting write-back would keep the other pages of its file cached beyond the lease. This
+      // one depends on a mutation that the edges may lack, so only a commit saves it.
+      PROBE("client.write_back_follows_pending_mutation");
+      is_edge_backed_ = false;
+      return;
+    }
     PROBE("client.call_waits_for_pending_mutation");
     needs_.blocking_sequence = sequence;
     is_blocked_ = true;
@@ -169,6 +176,10 @@ void LeaseCheck::record_new_size(const Inode& file, uint64_t size_bytes) {
   }
 }
 
+void LeaseCheck::record_owner_or_path_change(const Inode& inode) {
+  changes_watched_access_ |= session_.acquirer.get_watches().has_watchers(inode.inode_id);
+}
+
 void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& name, bool is_adding) {
   const LeaseMiss miss{
       .inode_id = directory_id, .directory_id = directory_id, .is_adding_entry = is_adding};
@@ -200,7 +211,9 @@ void LeaseCheck::require_mode(const LeaseNeed& need, LeaseMiss miss) {
     needs_.needs.push_back(need);
   }
   if (need.is_held) {
-    require_committed(need.range);
+    if (!skips_commit_wait_ || need.mode != proto::LEASE_MODE_PINNED) {
+      require_committed(need.range);
+    }
     return;
   }
   is_satisfied_ = false;

@@ -30,12 +30,17 @@ class LeaseCheck {
   // The same for a file with reserved pages. It requires only leases that the session holds,
   // because a recall may be waiting for the change. Only edge saves need the others.
   void require_write_back(InodeId inode_id, bool is_access_changed);
-  // For the write-back of pages, which arrives one page at a time and has no caller to inform.
+  // For the write-back of pages, which arrives one page at a time and has no caller to inform. Call
+  // it first. The write-back then waits for no pending change of an ancestor: that call has not
+  // returned, so the stores may precede it, and the pins hold with or without it.
   void skip_commit_wait() { skips_commit_wait_ = true; }
   // Makes the mutation pending if it resizes a file that another session watches.
   void record_new_size(const Inode& file, uint64_t size_bytes);
   // Returns that file, or 0.
   [[nodiscard]] InodeId get_watched_file_id() const { return watched_file_id_; }
+  // For a change to the owner of `inode`, or to its name if it is a directory. The mutation waits
+  // for its save if another session watches `inode`, so that an expiry can repeat it.
+  void record_owner_or_path_change(const Inode& inode);
 
   // For a change to one name. It pins the directory and its ancestors.
   void require_entry_change(InodeId directory_id, const EntryName& name, bool is_adding);
@@ -52,7 +57,7 @@ class LeaseCheck {
   // Whether the call waits at least until the mutation is saved. A cut can discard a write-back
   // that is not edge-backed, together with all later mutations, so none of those may have returned.
   [[nodiscard]] bool must_wait_for_save() const {
-    return must_wait_for_commit() ||
+    return must_wait_for_commit() || changes_watched_access_ ||
            (!skips_commit_wait_ && (session_.context.options.saves_each_mutation ||
                                     session_.pipeline.has_unbacked_mutations()));
   }
@@ -84,6 +89,7 @@ class LeaseCheck {
   bool is_edge_backed_ = true;
   bool changes_shared_object_ = false;  // No further lease then needs edge backing.
   bool changes_hot_object_ = false;
+  bool changes_watched_access_ = false;
 };
 
 }  // namespace epochfs::client

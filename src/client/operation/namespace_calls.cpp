@@ -348,6 +348,12 @@ Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::strin
   RETURN_IF_ERROR(run_entry_check(target_parent_id, target_name, displaced,
                                   is_exchange ? source_parent_id : 0));
 
+  if (is_directory(source)) {
+    check.record_owner_or_path_change(*moved);
+  }
+  if (is_exchange && displaced != nullptr && displaced->is_directory()) {
+    check.record_owner_or_path_change(*displaced);
+  }
   Mutation mutation = begin_mutation(check, costs);
   mutation.remove_link(*source_parent, source_entry, *moved);
   if (displaced != nullptr) {

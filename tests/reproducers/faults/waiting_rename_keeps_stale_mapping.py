@@ -4,7 +4,8 @@ Trigger: a file has one dirty mapped page. Its mount is isolated, and renames an
 working directory on a second mount. After the expiry, the second mount overwrites the file.
 Expected: a load from another page waits, raises SIGBUS or returns the new data.
 Control: there is no rename.
-With --sync-always the mounts have that option.
+With --sync-always the mounts have that option. With --write the waiting call is a write to another
+page of the file instead.
 """
 
 import mmap
@@ -30,6 +31,10 @@ def store_byte():
     mappings[0][:1] = b"s"
 
 
+def write_last_byte(path):
+    os.pwrite(os.open(path, os.O_WRONLY), b"w", FILE_BYTES - 1)
+
+
 def load_byte():
     return mappings[0][LOAD_OFFSET : LOAD_OFFSET + 1]
 
@@ -51,7 +56,9 @@ def run_case():
         mapper.run_call(map_file, f"{top}/first/file")
         cluster.partition_nodes("mount-0")
         mapper.run_call(store_byte)
-        if not IS_CONTROL:
+        if not IS_CONTROL and "--write" in sys.argv:
+            renamer.start_call(write_last_byte, f"{top}/first/file")
+        elif not IS_CONTROL:
             renamer.start_call(os.rename, f"{top}/first", f"{top}/second")
         require_within(lambda: " expired at" in cluster.read_log("server-0"), 90, "the expiry")
         write_file(f"{remote_top}/first/file", b"n" * FILE_BYTES, "r+b")
