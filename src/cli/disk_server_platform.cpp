@@ -101,6 +101,7 @@ Result<server::ServerPlatform::Storage> DiskServerPlatform::open_storage(
   ASSIGN_OR_RETURN(std::unique_ptr<storage::StorageDirectory> directory,
                    storage::open_storage_directory(get_runtime(options.shard_id), storage_options));
   RETURN_IF_ERROR(config::store_replica_map(storage_options.path, options.cluster_map));
+  options.replica.has_retired_files = directory->has_retired_files();
   const Storage storage{directory->get_log(), directory->get_store()};
   collector_ = {};
   storages_[options.shard_id] = std::move(directory);
@@ -150,7 +151,9 @@ void DiskServerPlatform::collect_garbage(const std::stop_token& stop_token) {
   bool is_garbage_retained = false;
   for (const auto& [shard_id, directory] : storages_) {
     // No budget covers the files of a damaged replica, and its new copy may need their space.
-    if (disk.is_space_scarce() && replicated_shard_ids_.contains(shard_id)) {
+    // Only a shard that has its data has a leader, and only a leader causes a write to the store.
+    if (disk.is_space_scarce() && replicated_shard_ids_.contains(shard_id) &&
+        directory->get_store().has_applied_batch()) {
       std::ignore = remove_tree(get_storage_path(shard_id) / storage::kDamagedName, stop_token);
     }
     is_garbage_retained = is_garbage_retained || directory->get_store().is_garbage_retained();

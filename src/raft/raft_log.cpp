@@ -73,6 +73,11 @@ void RaftLog::mark_incomplete() {
   set_hard_state(std::move(hard_state));
 }
 
+void RaftLog::mark_entries_lost() {
+  hard_state_.set_has_lost_entries(true);
+  mark_incomplete();
+}
+
 LogPosition RaftLog::get_position(uint64_t index) const {
   return index == base_.index ? base_ : LogPosition{.term = get_slot(index).term, .index = index};
 }

@@ -24,6 +24,8 @@ class RaftLog {
   void set_term_and_vote(uint64_t term, std::optional<uint32_t> voted_for);
   // Records that this disk has lost data.
   void mark_incomplete();
+  // Records that damage has removed entries which the store lacks too.
+  void mark_entries_lost();
 
   [[nodiscard]] LogPosition get_base_position() const { return base_; }
   // False if records were lost from the front, so that the replay found no term for the base.

@@ -18,6 +18,10 @@ constexpr unsigned kIncarnationCounterBits = 32;
 Recovery::Recovery(RaftContext& context)
     : context_(context),
       highest_own_incarnation_(context.get_log().get_hard_state().incarnation()) {
+  // The hard state may have been lost with a damaged part of the log.
+  if (const uint64_t term = context.get_log().get_last_position().term; term > context.get_term()) {
+    context.get_log().set_term_and_vote(term, context.get_server_id());
+  }
   start_round();
   send_requests();
   evaluate_replies();
@@ -83,6 +87,8 @@ void Recovery::answer_request(ServerId peer_id, const proto::RaftStatusRequest& 
   reply.set_has_committed_in_term(leadership != nullptr && leadership->has_committed_in_term());
   reply.set_is_verified(is_verified_);
   reply.set_is_complete(log.get_hard_state().is_complete());
+  reply.set_has_group_existed(has_group_existed());
+  reply.set_has_lost_entries(has_lost_entries());
   reply.set_sender_incarnation(log.get_hard_state().incarnation());
   reply.set_requester_incarnation(get_peer_incarnation(peer_id));
   // The peer has just started, so this member's last request probably did not reach it.
@@ -108,7 +114,9 @@ void Recovery::receive_reply(ServerId peer_id, uint64_t term, const proto::RaftS
                        .pending_membership = reply.pending_membership(),
                        .has_committed_in_term = reply.has_committed_in_term(),
                        .is_verified = reply.is_verified(),
-                       .is_complete = reply.is_complete() && !is_peer_old};
+                       .is_complete = reply.is_complete() && !is_peer_old,
+                       .has_group_existed = reply.has_group_existed(),
+                       .has_lost_entries = reply.has_lost_entries()};
   evaluate_replies();
 }
 
@@ -147,14 +155,51 @@ void Recovery::evaluate_replies() {
   if (!have_all_replied && !(has_verified_quorum() && has_current_leader_replied())) {
     return;
   }
-  is_vote_indispensable_ = have_all_replied && !has_complete_quorum();
   LogPosition position;
   for (const auto& [peer_id, status] : replies_) {
     if (may_lead(peer_id, status)) {
       position = std::max(position, status.last_position);
     }
   }
+  if (const char* reason = has_current_leader_replied() ? nullptr : find_data_loss(position)) {
+    if (!std::exchange(has_logged_data_loss_, true)) {
+      PROBE("raft.data_loss_refused");
+      spdlog::error(
+          "shard_id={} server_id={}: the shard does not start, because {}. Keep all data "
+          "directories, and see damage.md",
+          context_.get_options().shard_id, context_.get_server_id(), reason);
+    }
+    return;
+  }
+  is_vote_indispensable_ = have_all_replied && !has_complete_quorum();
   adopt_evidence(get_highest_term(), position);
+}
+
+bool Recovery::has_group_existed() const {
+  return context_.get_options().has_retired_files || context_.get_log().get_last_index() != 0;
+}
+
+bool Recovery::has_lost_entries() const {
+  return context_.get_options().has_retired_files &&
+         context_.get_log().get_hard_state().has_lost_entries();
+}
+
+const char* Recovery::find_data_loss(LogPosition peer_position) const {
+  const bool has_data = peer_position.index != 0 ||
+                        (context_.has_usable_store() && context_.get_log().get_last_index() != 0);
+  if (!has_data && (has_group_existed() || std::ranges::any_of(replies_, [](const auto& reply) {
+                      return reply.second.has_group_existed;
+                    }))) {
+    return "it has existed before and no replica has a usable store";
+  }
+  const bool has_majority_lost_entries =
+      has_present_majority(context_.get_membership(), [this](ServerId voter_id) {
+        return voter_id == context_.get_server_id()
+                   ? has_lost_entries()
+                   : has_replied_with(voter_id, &PeerStatus::has_lost_entries);
+      });
+  return has_majority_lost_entries ? "a majority of its replicas has lost log entries to damage"
+                                   : nullptr;
 }
 
 void Recovery::adopt_evidence(uint64_t term, LogPosition position) {

@@ -29,6 +29,9 @@ namespace epochfs::raft {
 // memberships, and the rules must hold for the newest committed one and for every later one that a
 // log holds. A new learner starts like any empty member, because it may have been a voter before.
 //
+// Rule 1 does not apply if it would restart a group without its data, or if a majority has lost
+// entries that its retired logs may still hold. The member then waits for the operator.
+//
 // No committed entry is lost while the members with an empty, old or lost disk are a minority.
 class Recovery {
  public:
@@ -58,6 +61,8 @@ class Recovery {
     bool has_committed_in_term = false;  // It leads `term`, and has committed an entry in it.
     bool is_verified = false;
     bool is_complete = false;
+    bool has_group_existed = false;
+    bool has_lost_entries = false;
   };
 
   void start_round();
@@ -67,6 +72,11 @@ class Recovery {
   void adopt_evidence(uint64_t term, LogPosition position);
   void mark_disk_old(ServerId peer_id);
 
+  [[nodiscard]] bool has_group_existed() const;
+  [[nodiscard]] bool has_lost_entries() const;
+  // Returns why the group must not continue from its best log, or null. `peer_position` is the
+  // highest one that a peer has reported.
+  [[nodiscard]] const char* find_data_loss(LogPosition peer_position) const;
   [[nodiscard]] uint64_t get_peer_incarnation(ServerId peer_id) const;
   [[nodiscard]] uint64_t get_highest_term() const;
   // The memberships under which a quorum may have formed last.
@@ -86,6 +96,7 @@ class Recovery {
   std::optional<LogPosition> required_position_;
   bool is_vote_indispensable_ = false;
   bool is_verified_ = false;
+  bool has_logged_data_loss_ = false;
 };
 
 }  // namespace epochfs::raft

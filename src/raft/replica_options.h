@@ -17,6 +17,8 @@ struct ReplicaOptions {
   ShardId shard_id = 0;
   ServerId server_id = 0;
   proto::ShardPlacement placement;  // Until the first Replica::set_placement.
+  // The storage keeps a log or a store that it could not open, and has replaced it.
+  bool has_retired_files = false;
 
   // Size of a log entry, and approximate size of a message. Larger batches are split.
   uint64_t fragment_bytes = 1 * kMiB;

@@ -24,6 +24,11 @@ ReplicatedStore::ReplicatedStore(Runtime& runtime, RaftContext& context,
     : context_(context), store_(store), writer_(runtime, store) {
   RaftLog& log = context.get_log();
   const std::optional<LogPosition> position = load_store_record(store);
+  if (context.get_options().has_retired_files &&
+      (log.get_last_index() == 0 ||
+       (!log.is_base_known() && !log.contains_position(position.value_or(LogPosition{}))))) {
+    log.mark_entries_lost();
+  }
   if (!log.is_base_known()) {
     PROBE("raft.log_prefix_lost");
     store_.flush_batches();

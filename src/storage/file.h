@@ -58,7 +58,7 @@ class File {
 [[nodiscard]] Result<void> sync_directory(const std::filesystem::path& path);
 [[nodiscard]] Result<void> write_file_durably(const std::filesystem::path& path,
                                               std::string_view content);
-// `source` and `destination` have the same parent.
+// Syncs only the parent of `destination`.
 [[nodiscard]] Result<void> rename_durably(const std::filesystem::path& source,
                                           const std::filesystem::path& destination);
 // Removes a file or a tree, if it exists.

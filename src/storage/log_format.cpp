@@ -54,6 +54,20 @@ bool contains_sync_marker(const Segment& segment, Position position, std::string
   return false;
 }
 
+// Visits the records at the start of `bytes`, and advances `position` and `bytes` to the first
+// invalid frame.
+void scan_frames(const Segment& segment, Position& position, std::string_view& bytes,
+                 const AppendLog::Visitor& visitor) {
+  while (const std::optional<Frame> frame = decode_frame(segment, position, bytes)) {
+    if (frame->type == FrameType::kRecord) {
+      visitor(position, frame->payload);
+    }
+    const uint64_t frame_bytes = kFrameHeaderBytes + frame->payload.size();
+    position += frame_bytes;
+    bytes.remove_prefix(frame_bytes);
+  }
+}
+
 }  // namespace
 
 std::filesystem::path get_segment_path(const std::filesystem::path& directory,
@@ -113,7 +127,8 @@ std::optional<Frame> decode_frame(const Segment& segment, Position position,
   }
   const auto header = decode_struct<FrameHeader>(bytes);
   const Frame frame{header.type, bytes.substr(kFrameHeaderBytes, header.payload_bytes)};
-  if (header.checksum != compute_checksum(segment, position, frame)) {
+  if ((header.type != FrameType::kRecord && header.type != FrameType::kSyncMarker) ||
+      header.checksum != compute_checksum(segment, position, frame)) {
     return std::nullopt;
   }
   return frame;
@@ -123,17 +138,28 @@ Result<Position> scan_segment(const Segment& segment, std::string_view content,
                               const AppendLog::Visitor& visitor) {
   Position position = segment.start_position;
   content.remove_prefix(std::min(content.size(), kSegmentHeaderBytes));
-  while (const std::optional<Frame> frame = decode_frame(segment, position, content)) {
-    if (frame->type == FrameType::kRecord) {
-      visitor(position, frame->payload);
-    }
-    const uint64_t frame_bytes = kFrameHeaderBytes + frame->payload.size();
-    position += frame_bytes;
-    content.remove_prefix(frame_bytes);
-  }
+  scan_frames(segment, position, content, visitor);
   if (contains_sync_marker(segment, position, content)) {
     return make_error(kDamageErrorCode, "checksum mismatch in synced data at position={}",
                       position);
+  }
+  return position;
+}
+
+Position salvage_segment(const Segment& segment, std::string_view content,
+                         std::vector<std::string>& records) {
+  const AppendLog::Visitor add_record = [&](Position, std::string_view record) {
+    records.emplace_back(record);
+  };
+  Position position = segment.start_position;
+  content.remove_prefix(std::min(content.size(), kSegmentHeaderBytes));
+  scan_frames(segment, position, content, add_record);
+  while (contains_sync_marker(segment, position, content)) {
+    records.clear();
+    for (; !decode_frame(segment, position, content); ++position) {
+      content.remove_prefix(1);
+    }
+    scan_frames(segment, position, content, add_record);
   }
   return position;
 }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "storage/append_log.h"
 
@@ -61,5 +62,10 @@ void append_frame(const Segment& segment, Position position, const Frame& frame,
 // the position of that frame. Fails with kDamageErrorCode if a sync marker follows it.
 [[nodiscard]] Result<Position> scan_segment(const Segment& segment, std::string_view content,
                                             const AppendLog::Visitor& visitor);
+
+// Adds the records of `content`, a whole segment file, to `records`, and clears `records` at each
+// damaged frame. Returns the end of the last intact frame.
+Position salvage_segment(const Segment& segment, std::string_view content,
+                         std::vector<std::string>& records);
 
 }  // namespace epochfs::storage

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <random>
 #include <set>
+#include <string>
+#include <vector>
 
 #include "storage/file.h"
 
@@ -21,9 +24,6 @@ Result<std::set<Position>> list_segments(const std::filesystem::path& directory)
   if (error && error != std::errc::no_such_file_or_directory) {
     return make_error(static_cast<std::errc>(error.value()), "listing of directory={:?}: {}",
                       directory.string(), error.message());
-  }
-  if (start_positions.empty()) {
-    return make_error(kDamageErrorCode, "directory={:?} has no log segment", directory.string());
   }
   return start_positions;
 }
@@ -47,6 +47,9 @@ Result<void> add_segment(Position start_position, std::string_view content, Veri
 
 Result<VerifiedLog> verify_log(const std::filesystem::path& directory) {
   ASSIGN_OR_RETURN(const std::set<Position> start_positions, list_segments(directory));
+  if (start_positions.empty()) {
+    return make_error(kDamageErrorCode, "directory={:?} has no log segment", directory.string());
+  }
   VerifiedLog log;
   for (const Position start_position : start_positions) {
     const std::filesystem::path path = get_segment_path(directory, start_position);
@@ -57,6 +60,35 @@ Result<VerifiedLog> verify_log(const std::filesystem::path& directory) {
     }
   }
   return log;
+}
+
+Result<void> copy_intact_log_suffix(const std::filesystem::path& directory,
+                                    const std::filesystem::path& output_directory) {
+  ASSIGN_OR_RETURN(const std::set<Position> start_positions, list_segments(directory));
+  std::vector<std::string> records;
+  Position end_position = 0;
+  for (const Position start_position : start_positions) {
+    ASSIGN_OR_RETURN(const std::string content,
+                     read_file(get_segment_path(directory, start_position)));
+    const Result<Segment> segment = decode_segment_header(content);
+    const bool has_header = segment && segment->start_position == start_position;
+    if (!has_header || start_position != end_position) {
+      records.clear();
+    }
+    if (has_header) {
+      end_position = salvage_segment(*segment, content, records);
+    }
+  }
+  std::random_device random;
+  const Segment segment{.salt = std::uniform_int_distribution<uint64_t>()(random)};
+  std::string output = encode_segment_header(segment);
+  for (const std::string& record : records) {
+    append_frame(segment, output.size() - kSegmentHeaderBytes, {.payload = record}, output);
+  }
+  append_frame(segment, output.size() - kSegmentHeaderBytes, {.type = FrameType::kSyncMarker},
+               output);
+  RETURN_IF_ERROR(create_directories_durably(output_directory));
+  return write_file_durably(get_segment_path(output_directory, 0), output);
 }
 
 }  // namespace epochfs::storage

@@ -16,4 +16,9 @@ struct VerifiedLog {
 // data is damaged or missing.
 [[nodiscard]] Result<VerifiedLog> verify_log(const std::filesystem::path& directory);
 
+// Creates a log in `output_directory`, an absolute path that does not exist, with the records that
+// follow the last damage of the log in `directory`.
+[[nodiscard]] Result<void> copy_intact_log_suffix(const std::filesystem::path& directory,
+                                                  const std::filesystem::path& output_directory);
+
 }  // namespace epochfs::storage

@@ -5,12 +5,14 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
+#include <rocksdb/version.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdio>
+#include <cstdlib>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -50,6 +52,8 @@ class ErrorLogger final : public rocksdb::Logger {
 
 rocksdb::BlockBasedTableOptions make_table_options(uint64_t cache_bytes) {
   rocksdb::BlockBasedTableOptions options;
+  // The default rises with RocksDB's releases, and an older release cannot read the result.
+  options.format_version = 5;
   // Debian's build has no hardware CRC32C.
   options.checksum = rocksdb::kXXH3;
   options.block_size = 16 * kKiB;
@@ -97,20 +101,50 @@ rocksdb::Options make_database_options(uint64_t memory_bytes) {
   return options;
 }
 
+// RocksDB reports a table, blob file or manifest of a later release as corruption.
+bool is_unknown_format(const rocksdb::Status& status) {
+  const std::string message = status.ToString();
+  // It reads the version of an overwritten table before its magic number.
+  constexpr std::string_view kVersionLabel = "unsupported format_version: ";
+  if (const size_t offset = message.find(kVersionLabel); offset != std::string::npos) {
+    return std::strtoul(&message[offset + kVersionLabel.size()], nullptr, 10) <= UINT8_MAX;
+  }
+  return std::ranges::any_of(
+      std::array{"Unknown header version", "field not supported", "unknown tag"},
+      [&](const char* text) { return message.find(text) != std::string::npos; });
+}
+
 // Other errors, such as a full disk or a lack of file descriptors, leave the files intact.
 bool is_damage(const rocksdb::Status& status) {
-  return status.IsCorruption() || status.IsPathNotFound();
+  return (status.IsCorruption() && !is_unknown_format(status)) || status.IsPathNotFound();
+}
+
+// RocksDB opens most tables only when it first reads them.
+rocksdb::Status check_table_formats(rocksdb::DB& database) {
+  rocksdb::TablePropertiesCollection tables;
+  const rocksdb::Status status = database.GetPropertiesOfAllTables(&tables);
+  return is_unknown_format(status) ? status : rocksdb::Status::OK();
 }
 
 Result<std::unique_ptr<rocksdb::DB>> open_database(const std::filesystem::path& directory,
                                                    const rocksdb::Options& options) {
-  rocksdb::DB* database = nullptr;
-  const rocksdb::Status status = rocksdb::DB::Open(options, directory, &database);
+  rocksdb::DB* handle = nullptr;
+  rocksdb::Status status = rocksdb::DB::Open(options, directory, &handle);
+  std::unique_ptr<rocksdb::DB> database(handle);
+  if (status.ok()) {
+    status = check_table_formats(*database);
+  }
+  if (is_unknown_format(status)) {
+    return make_error(std::errc::not_supported,
+                      "directory={:?} has a format that RocksDB {} cannot read. Start the build "
+                      "that wrote it, or see damage.md: {}",
+                      directory.string(), rocksdb::GetRocksVersionAsString(), status.ToString());
+  }
   if (!status.ok()) {
     return make_error(is_damage(status) ? kDamageErrorCode : std::errc::io_error,
                       "RocksDB directory={:?}: {}", directory.string(), status.ToString());
   }
-  return std::unique_ptr<rocksdb::DB>(database);
+  return database;
 }
 
 // The handle that a store shares with its snapshots, and its error handling. Thread-safe.
@@ -287,6 +321,7 @@ class RocksDbStore final : public DiskStore {
     wait_for_compactions(writes.GetDataSize());
     collect_garbage_in_shortage(blob_bytes);
     database_->write_without_log(writes);
+    has_applied_batch_ = true;
     garbage_collector_.record_writes(
         writes.GetDataSize(),
         std::ranges::count(batch.writes(), false, &proto::KeyValueWrite::has_value));
@@ -300,6 +335,8 @@ class RocksDbStore final : public DiskStore {
   [[nodiscard]] bool is_garbage_retained() const override {
     return garbage_collector_.is_garbage_retained();
   }
+
+  [[nodiscard]] bool has_applied_batch() const override { return has_applied_batch_; }
 
   void flush_batches() override {
     database_->flush_memory_tables();
@@ -372,6 +409,7 @@ class RocksDbStore final : public DiskStore {
   std::atomic<uint64_t> uncollected_bytes_ = 0;
   std::atomic<uint64_t> unchecked_bytes_ = 0;
   std::atomic<bool> is_collecting_blobs_ = false;
+  std::atomic<bool> has_applied_batch_ = false;
 };
 
 }  // namespace

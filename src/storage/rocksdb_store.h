@@ -44,13 +44,15 @@ class DiskStore : public KeyValueStore {
   virtual void collect_garbage(const CollectionLimits& limits) = 0;
   // Whether a snapshot keeps collect_garbage from freeing much space. Thread-safe.
   [[nodiscard]] virtual bool is_garbage_retained() const = 0;
+  // Whether apply_batch was called since the store was opened. Thread-safe.
+  [[nodiscard]] virtual bool has_applied_batch() const = 0;
 };
 
 // Creates an empty store in `directory`, which does not exist.
 [[nodiscard]] Result<void> create_rocksdb_store(const std::filesystem::path& directory);
 
-// Fails with kDamageErrorCode if files are missing or their metadata is damaged. Damage
-// elsewhere is found when it is read.
+// Fails with kDamageErrorCode if files are missing or their metadata is damaged, and with
+// not_supported if a file has an unknown format version. Damage elsewhere is found when it is read.
 [[nodiscard]] Result<std::unique_ptr<DiskStore>> open_rocksdb_store(
     const std::filesystem::path& directory, RocksDbStoreOptions options);
 

@@ -11,6 +11,7 @@
 #include "base/probe.h"
 #include "storage/file.h"
 #include "storage/file_append_log.h"
+#include "storage/log_recovery.h"
 #include "storage/rocksdb_store.h"
 
 namespace epochfs::storage {
@@ -71,6 +72,10 @@ Result<File> lock_directory(const Path& path) {
   return directory;
 }
 
+bool is_damaged(const Result<void>& result) {
+  return !result && result.error().code == kDamageErrorCode;
+}
+
 class LockedDirectory final : public StorageDirectory {
  public:
   LockedDirectory(Runtime& runtime, StorageDirectoryOptions options, File lock)
@@ -85,74 +90,119 @@ class LockedDirectory final : public StorageDirectory {
     return *store_;
   }
 
+  [[nodiscard]] bool has_retired_files() const override {
+    return check_existence(options_.path / kDamagedName).value_or(true);
+  }
+
   Result<void> open_or_create_files() {
-    ASSIGN_OR_RETURN(const bool exists, check_existence(current_path_));
-    if (exists) {
-      Result<void> result = open_files();
-      if (result || result.error().code != kDamageErrorCode) {
-        return result;
-      }
-      RETURN_IF_ERROR(retire_damaged_files(result.error()));
+    const Result<void> format =
+        verify_format(current_path_ / kFormatName, get_format_description(options_));
+    if (is_damaged(format)) {
+      RETURN_IF_ERROR(replace_files(current_path_, format.error(),
+                                    [this](const Path& path) { return create_files(path); }));
+    } else {
+      RETURN_IF_ERROR(format);
     }
-    RETURN_IF_ERROR(create_files());
-    return open_files();
+    // The store comes first, so that an unknown version of it leaves the log alone.
+    if (const Result<void> result = open_store(); is_damaged(result)) {
+      RETURN_IF_ERROR(
+          replace_files(current_path_ / kStoreName, result.error(), create_rocksdb_store));
+      RETURN_IF_ERROR(remove_durably(current_path_ / kDamageFlagName));
+      RETURN_IF_ERROR(open_store());
+    } else {
+      RETURN_IF_ERROR(result);
+    }
+    Result<void> result = open_log();
+    if (!is_damaged(result)) {
+      return result;
+    }
+    const Path log_path = current_path_ / kLogName;
+    RETURN_IF_ERROR(replace_files(log_path, result.error(), [&](const Path& path) {
+      return options_.has_store ? copy_intact_log_suffix(log_path, path)
+                                : create_file_append_log(path);
+    }));
+    return open_log();
   }
 
  private:
-  Result<void> create_files() {
-    const Path new_path = options_.path / kNewName;
-    RETURN_IF_ERROR(remove_durably(new_path));
-    RETURN_IF_ERROR(create_file_append_log(new_path / kLogName));
+  [[nodiscard]] Result<void> create_files(const Path& path) const {
+    RETURN_IF_ERROR(create_file_append_log(path / kLogName));
     if (options_.has_store) {
-      RETURN_IF_ERROR(create_rocksdb_store(new_path / kStoreName));
+      RETURN_IF_ERROR(create_rocksdb_store(path / kStoreName));
     }
-    RETURN_IF_ERROR(write_file_durably(new_path / kFormatName,
-                                       encode_format_file(get_format_description(options_))));
-    return rename_durably(new_path, current_path_);
+    return write_file_durably(path / kFormatName,
+                              encode_format_file(get_format_description(options_)));
   }
 
-  Result<void> open_files() {
-    RETURN_IF_ERROR(verify_format(current_path_ / kFormatName, get_format_description(options_)));
-    const Path flag_path = current_path_ / kDamageFlagName;
-    ASSIGN_OR_RETURN(const bool is_flagged, check_existence(flag_path));
-    if (is_flagged) {
-      return make_error(kDamageErrorCode, "an earlier process found damaged data");
-    }
+  Result<void> open_log() {
     ASSIGN_OR_RETURN(log_, open_file_append_log(runtime_, current_path_ / kLogName,
                                                 {.segment_bytes = options_.segment_bytes,
                                                  .is_sync_inline = options_.is_sync_inline,
                                                  .on_disk_full = options_.on_disk_full,
                                                  .on_damage = options_.on_damage}));
-    if (options_.has_store) {
-      const auto flag_damage = [flag_path, on_damage = options_.on_damage] {
-        if (const Result<void> result = write_file_durably(flag_path, ""); !result) {
-          spdlog::error("cannot flag damaged storage: {}", result.error().message);
-        } else if (on_damage) {
-          spdlog::error("found damaged data in path={:?}", flag_path.parent_path().string());
-          on_damage();
-        }
-      };
-      ASSIGN_OR_RETURN(store_,
-                       open_rocksdb_store(current_path_ / kStoreName,
-                                          {.memory_bytes = options_.store_memory_bytes,
-                                           .on_damage = flag_damage,
-                                           .on_disk_full = options_.on_disk_full,
-                                           .blob_file_bytes = 4 * options_.segment_bytes,
-                                           .compaction_bytes = options_.compaction_bytes,
-                                           .get_temporary_bytes = options_.get_temporary_bytes,
-                                           .check_space_shortage = options_.check_space_shortage}));
-    }
     return {};
   }
 
-  Result<void> retire_damaged_files(const Error& damage) {
+  Result<void> open_store() {
+    if (!options_.has_store) {
+      return {};
+    }
+    const Path flag_path = current_path_ / kDamageFlagName;
+    ASSIGN_OR_RETURN(const bool is_flagged, check_existence(flag_path));
+    if (is_flagged) {
+      return make_error(kDamageErrorCode, "an earlier process found damaged data");
+    }
+    const auto flag_damage = [flag_path, on_damage = options_.on_damage] {
+      if (const Result<void> result = write_file_durably(flag_path, ""); !result) {
+        spdlog::error("cannot flag damaged storage: {}", result.error().message);
+      } else if (on_damage) {
+        spdlog::error("found damaged data in path={:?}", flag_path.parent_path().string());
+        on_damage();
+      }
+    };
+    ASSIGN_OR_RETURN(store_,
+                     open_rocksdb_store(current_path_ / kStoreName,
+                                        {.memory_bytes = options_.store_memory_bytes,
+                                         .on_damage = flag_damage,
+                                         .on_disk_full = options_.on_disk_full,
+                                         .blob_file_bytes = 4 * options_.segment_bytes,
+                                         .compaction_bytes = options_.compaction_bytes,
+                                         .get_temporary_bytes = options_.get_temporary_bytes,
+                                         .check_space_shortage = options_.check_space_shortage}));
+    return {};
+  }
+
+  // Retires `path` if it exists, and gives its name to the directory that `create` makes.
+  Result<void> replace_files(const Path& path, const Error& damage,
+                             const std::function<Result<void>(const Path&)>& create) {
+    const Path new_path = options_.path / kNewName;
+    RETURN_IF_ERROR(remove_durably(new_path));
+    RETURN_IF_ERROR(create(new_path));
+    ASSIGN_OR_RETURN(const bool has_existed, check_existence(current_path_));
+    if (has_existed) {
+      RETURN_IF_ERROR(retire_files(path, damage));
+    }
+    return rename_durably(new_path, path);
+  }
+
+  Result<void> retire_files(const Path& path, const Error& damage) {
     PROBE("storage.damaged_directory");
-    log_.reset();
     const Path damaged_path = options_.path / kDamagedName;
-    spdlog::error("storage is damaged and starts empty; the old files move to path={:?}: {}",
-                  damaged_path.string(), damage.message);
-    RETURN_IF_ERROR(remove_durably(damaged_path));
-    return rename_durably(current_path_, damaged_path);
+    // Nothing else bounds an edge's retired logs.
+    if (!options_.has_store) {
+      RETURN_IF_ERROR(remove_durably(damaged_path));
+    }
+    RETURN_IF_ERROR(create_directories_durably(damaged_path));
+    Path retired_path;
+    int index = 0;
+    for (bool is_used = true; is_used; ++index) {
+      retired_path = damaged_path / fmt::format("{}-{}", path.filename().string(), index);
+      ASSIGN_OR_RETURN(is_used, check_existence(retired_path));
+    }
+    spdlog::error("storage is damaged; path={:?} moves to path={:?}: {}", path.string(),
+                  retired_path.string(), damage.message);
+    ASSIGN_OR_RETURN(const bool exists, check_existence(path));
+    return exists ? rename_durably(path, retired_path) : Result<void>();
   }
 
   Runtime& runtime_;

@@ -13,7 +13,7 @@
 
 namespace epochfs::storage {
 
-// The subdirectory that holds the most recently damaged files.
+// The subdirectory that holds the retired files: those that were too damaged to open.
 inline constexpr std::string_view kDamagedName = "damaged";
 
 struct StorageDirectoryOptions {
@@ -48,13 +48,15 @@ class StorageDirectory {
   [[nodiscard]] virtual AppendLog& get_log() = 0;
   // Only with `has_store`.
   [[nodiscard]] virtual DiskStore& get_store() = 0;
+  [[nodiscard]] virtual bool has_retired_files() const = 0;
 };
 
 // Opens `options.path`, creating it and its parents if necessary, with mode 0700.
 //
-// If the log or the store is damaged, or an earlier process flagged damage, both move to the
-// subdirectory "damaged" and the result is empty, so that the node is rebuilt from its peers. A
-// locked directory, an unknown format version and other errors fail and change nothing.
+// A log or a store that is too damaged to open moves to the subdirectory "damaged", and the node's
+// peers supply what it held. A replica keeps the other of the two, and the records after the last
+// damage of its log. An edge starts empty. A locked directory, an unknown format version and other
+// errors fail and change nothing.
 //
 // Calls no method of `runtime`, so any thread may open. `runtime` must outlive the result.
 [[nodiscard]] Result<std::unique_ptr<StorageDirectory>> open_storage_directory(

@@ -291,6 +291,59 @@ TEST(RaftRecovery, MemberWhoseFirstLogRecordsAreMissingCatchesUp) {
   EXPECT_EQ(get_probe_counter("raft.log_prefix_lost"), loss_count + 20);
 }
 
+// Restarts all members, after `damage` has changed the disks of the first `damaged_count`.
+void restart_with_damage(ReplicaGroup& group, ServerId damaged_count,
+                         const std::function<void(ReplicaDisk&)>& damage) {
+  group.crash_all_members();
+  for (ServerId member_id = 0; member_id < 3; ++member_id) {
+    if (ReplicaDisk disk = group.copy_disk(member_id); member_id < damaged_count) {
+      disk.has_retired_files = true;
+      damage(disk);
+      group.replace_disk(member_id, disk);
+    }
+    group.start_member(member_id);
+  }
+}
+
+TEST(RaftRecovery, OneMemberWithRetiredFilesPreventsASecondBootstrap) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.commit_batches(3));
+  int disk_count = 0;
+  restart_with_damage(group, 3,
+                      [&](ReplicaDisk& disk) { disk = {.has_retired_files = ++disk_count == 3}; });
+  EXPECT_FALSE(group.wait_for_leader());
+}
+
+TEST(RaftRecovery, MembersThatAllLostTheirStoresRebuildThemFromWholeLogs) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.commit_batches(3));
+  restart_with_damage(group, 3, [](ReplicaDisk& disk) { disk.store = {}; });
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(0), 3);
+}
+
+TEST(RaftRecovery, MajorityThatLostItsStoresCopiesTheRemainingOne) {
+  ReplicaGroup group({.replica = make_small_replica_options()});
+  ASSERT_TRUE(group.commit_batches(50, 1000));
+  ASSERT_TRUE(group.wait_for_convergence());
+  restart_with_damage(group, 2, [](ReplicaDisk& disk) { disk.store = {}; });
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(0), 50);
+}
+
+TEST(RaftRecovery, MajorityThatLostItsLogsWaitsUntilTheRetiredFilesAreRemoved) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.commit_batches(3));
+  ASSERT_TRUE(group.wait_for_convergence());
+  restart_with_damage(group, 2, [](ReplicaDisk& disk) { disk.log = {}; });
+  EXPECT_FALSE(group.wait_for_leader());
+
+  restart_with_damage(group, 2, [](ReplicaDisk& disk) { disk.has_retired_files = false; });
+  ASSERT_TRUE(group.commit_batches(1));
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(0), 4);
+}
+
 // One old disk and one member that is wrongly declared lost are a majority of three.
 TEST(RaftRecovery, MemberWhoseCommittedBatchesTheGroupLostStopsAndKeepsThem) {
   ReplicaGroup group({.replica = make_small_replica_options(), .absence_delay = 5min});

@@ -47,6 +47,7 @@ void ReplicaGroup::start_member(ServerId member_id) {
   ReplicaOptions options = options_.replica;
   options.server_id = member_id;
   options.placement = member.disk.placement.value_or(options.placement);
+  options.has_retired_files = member.disk.has_retired_files;
   if (!member.disk.has_replica && !is_hosted_on(options.placement, member_id)) {
     return;
   }

@@ -20,6 +20,7 @@ struct ReplicaDisk {
   MemoryStoreDisk store;
   std::optional<proto::ShardPlacement> placement;  // Absent for the initial one.
   bool has_replica = false;
+  bool has_retired_files = false;
 };
 
 struct ReplicaGroupOptions {

@@ -38,11 +38,15 @@ class StorageDirectoryTest : public StorageFixture {
     EXPECT_EQ(read_range(directory->get_store()), (RecordMap{{"block", block}, {"key", "value"}}));
   }
 
-  void expect_empty_with_old_files_kept() {
+  // Only the part that holds the file with `name_part` in its name is replaced.
+  void expect_empty_with_old_files_kept(std::string_view name_part) {
     const std::unique_ptr<StorageDirectory> directory = get_or_abort(open_directory());
-    EXPECT_THAT(replay_payloads(directory->get_log()), IsEmpty());
-    EXPECT_THAT(read_range(directory->get_store()), IsEmpty());
-    EXPECT_FALSE(list_files(path / "damaged", "").empty());
+    const bool keeps_store = name_part == ".segment";
+    const bool keeps_log = !keeps_store && name_part != "FORMAT";
+    EXPECT_EQ(replay_payloads(directory->get_log()).size(), keeps_log ? 1 : 0);
+    EXPECT_EQ(read_range(directory->get_store()).size(), keeps_store ? 2 : 0);
+    EXPECT_TRUE(directory->has_retired_files());
+    EXPECT_TRUE(keeps_store || !list_files(path / "damaged", ".blob").empty());
   }
 
   const std::filesystem::path path = root_directory / "server" / "shard0";
@@ -89,21 +93,22 @@ TEST_F(StorageDirectoryTest, InterruptedCreationIsRepeated) {
   EXPECT_THAT(read_range(get_or_abort(open_directory())->get_store()), IsEmpty());
 }
 
-TEST_F(StorageDirectoryTest, DamageFoundByAReadEmptiesTheDirectoryAtTheNextOpen) {
+TEST_F(StorageDirectoryTest, DamageFoundByAReadEmptiesTheStoreAtTheNextOpen) {
   const std::filesystem::path blob_path = find_file(".blob");
   flip_bit(blob_path, std::filesystem::file_size(blob_path) / 2);
 
   std::unique_ptr<StorageDirectory> directory = get_or_abort(open_directory());
   EXPECT_DEATH((void)directory->get_store().get_value("block"), "Corruption");
   directory.reset();
-  expect_empty_with_old_files_kept();
+  expect_empty_with_old_files_kept(".blob");
 }
 
-TEST_F(StorageDirectoryTest, DamageFoundByALogReadIsReportedAndEmptiesTheDirectory) {
+TEST_F(StorageDirectoryTest, DamageFoundByALogReadIsReportedAndOnlyLaterRecordsRemain) {
   int damage_count = 0;
   std::unique_ptr<StorageDirectory> directory = get_or_abort(
       open_storage_directory(process, {.path = path, .on_damage = [&] { ++damage_count; }}));
   const AppendLog::Position position = directory->get_log().append_record(block);
+  directory->get_log().append_record("later");
   sync_log(directory->get_log());
   const std::filesystem::path segment_path = list_files(path / "current" / "log", "").back();
   flip_bit(segment_path, block.size() / 2);
@@ -111,25 +116,45 @@ TEST_F(StorageDirectoryTest, DamageFoundByALogReadIsReportedAndEmptiesTheDirecto
   EXPECT_EQ(directory->get_log().read_record(position).error().code, kDamageErrorCode);
   EXPECT_EQ(damage_count, 1);
   directory.reset();
-  expect_empty_with_old_files_kept();
+  directory = get_or_abort(open_directory());
+  EXPECT_THAT(replay_payloads(directory->get_log()), ElementsAre("later"));
+  EXPECT_EQ(directory->get_store().get_value("key"), "value");
+  EXPECT_FALSE(list_files(path / "damaged", ".segment").empty());
+}
+
+TEST_F(StorageDirectoryTest, TableOfALaterRocksDbIsRefusedAndKept) {
+  const std::filesystem::path table_path = find_file(".sst");
+  const uint64_t version_offset = std::filesystem::file_size(table_path) - 12;
+  overwrite_bytes(table_path, version_offset, "\x70");
+
+  EXPECT_EQ(open_directory().error().code, std::errc::not_supported);
+  overwrite_bytes(table_path, version_offset, "\x05");
+  expect_original_content();
+}
+
+TEST_F(StorageDirectoryTest, SecondDamageKeepsTheFilesOfTheFirst) {
+  for (int round = 0; round < 2; ++round) {
+    std::filesystem::remove(find_file("CURRENT"));
+    expect_empty_with_old_files_kept("CURRENT");
+  }
 }
 
 // The parameter is part of a file name.
 class DamagedFileTest : public StorageDirectoryTest,
                         public testing::WithParamInterface<const char*> {};
 
-TEST_P(DamagedFileTest, MissingFileEmptiesLogAndStore) {
+TEST_P(DamagedFileTest, MissingFileEmptiesOnlyItsPart) {
   std::filesystem::remove(find_file(GetParam()));
 
-  expect_empty_with_old_files_kept();
+  expect_empty_with_old_files_kept(GetParam());
 }
 
-TEST_P(DamagedFileTest, OverwrittenFileEmptiesLogAndStore) {
+TEST_P(DamagedFileTest, OverwrittenFileEmptiesOnlyItsPart) {
   const std::filesystem::path file_path = find_file(GetParam());
   overwrite_bytes(file_path, 0,
                   make_random_bytes(world.get_random(), std::filesystem::file_size(file_path)));
 
-  expect_empty_with_old_files_kept();
+  expect_empty_with_old_files_kept(GetParam());
 }
 
 INSTANTIATE_TEST_SUITE_P(Files, DamagedFileTest,
