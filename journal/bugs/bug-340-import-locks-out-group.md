@@ -1,6 +1,6 @@
 # Bug 340: a repeated `import` locks a group out of a directory
 
-Status: partly fixed.
+Status: fixed, except for a case that no POSIX ACL can express.
 
 ## Found by
 
@@ -23,6 +23,17 @@ The interim ACL is the intersection of the old and the new permissions, also acr
 The import knows no group memberships. A user whom only one side names, with less than some group has, gets no more
 than everybody has on the other side. No exact answer exists: an ACL entry of a user has fixed bits, but what that user had
 before depends on its groups, which only its own machine knows. More bits could open the old entries to it.
+
+The smallest case proves it. The old ACL is `g:10:r-x,o::---`, and the new one adds `u:2:--x`. Both grant user 2 exactly `--x` as a member of
+group 10, and nothing otherwise. `posix_acl_permission` in Linux 6.12's `fs/posix_acl.c` ends at a matching user entry, before it looks at groups.
+
+| Interim ACL | Result |
+|---|---|
+| No entry for user 2 | As a member it can list new names, which the source forbids. Without `r`, all other members lose it. |
+| `u:2:--x` | As a non-member it reaches old files that it never could (P3). |
+| `u:2:---` | As a member it loses `--x` until the import ends. |
+
+Only the last keeps P3. If the restriction outlasts the import, that names the directory and the remedy, and exits with 1.
 
 ## Tests
 

@@ -29,4 +29,3 @@ The publication of an unfinished file follows from the code; no run showed it.
 
 An import that loses a file exits with status 1. One that loses the creation of a directory still stops, and names it.
 Concurrent imports can leave the names of one file on two equal copies, until the import is repeated.
-Bugs 906 and 907 are two more remaining cases, with expected failures.

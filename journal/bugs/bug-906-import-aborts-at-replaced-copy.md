@@ -1,6 +1,6 @@
 # Bug 906: `import` aborts if the unchanged copy of a file with hard links is replaced
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -14,9 +14,10 @@ concurrent imports of a tree with hard links gave that error 6 times in 12 round
 
 `replace_unconfirmed_copy` calls `get_object` for the reused copy outside `replace_entry`, so its error is fatal.
 
-## Attempts
+## Fix
 
-None, for lack of time.
+The call only supplied the file type, which the pending link now carries. A name that no longer leads to the copy that was found
+under it is reported and skipped. The file's other names get a new copy.
 
 ## Tests
 

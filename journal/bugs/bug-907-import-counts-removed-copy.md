@@ -1,6 +1,6 @@
 # Bug 907: `import` counts a removed copy as copied
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -16,6 +16,11 @@ The open file still accepts writes. A new file has no temporary name, so no rena
 ## Attempts
 
 None, for lack of time.
+
+## Fix
+
+The mutation that finishes a copy checks that the copy still has its directory as a parent. A lookup of the name was rejected: it
+would take the directory's lease back from the session that continues there.
 
 ## Tests
 

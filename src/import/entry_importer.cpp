@@ -18,6 +18,7 @@ namespace epochfs::tree_import {
 namespace {
 
 constexpr uint64_t kChunkBytes = kMiB;
+constexpr const char* kConcurrentChangeMessage = "its destination was changed concurrently";
 
 // Fails unless its path still leads to it, and it has the same permissions.
 Result<SourceObject> reopen_ancestor(const SourceAncestor& ancestor) {
@@ -112,7 +113,8 @@ Result<EntryGroup> EntryImporter::import_directory(TargetDirectory& parent, cons
 Result<void> EntryImporter::import_file(const std::shared_ptr<TargetDirectory>& parent,
                                         const std::string& name, const SourceObject& source) {
   const ImportState::PendingLink link{parent, name, get_file_key(source),
-                                      client::get_time_ns(source.attributes.st_ctim)};
+                                      client::get_time_ns(source.attributes.st_ctim),
+                                      source.attributes.st_mode & S_IFMT};
   const bool has_other_names = source.attributes.st_nlink > 1;
   const Result<bool> is_first_name =
       has_other_names ? state_.claim_file(link, worker_index_) : true;
@@ -267,7 +269,7 @@ Result<InodeId> EntryImporter::replace_entry(TargetDirectory& parent, const std:
   }
   Error error = inode_id.error();
   if (is_name_conflict(error)) {
-    error.message = "its destination was changed concurrently: " + error.message;
+    error.message = fmt::format("{}: {}", kConcurrentChangeMessage, error.message);
   } else if (error.code == std::errc::too_many_links) {
     error.message = fmt::format("its copy has reached the limit of {} hard links", kMaxLinkCount);
   } else {
@@ -315,7 +317,7 @@ Result<InodeId> EntryImporter::copy_file(const TargetDirectory& parent, const st
     RETURN_IF_ERROR(writer_.unlink_file(parent.inode_id, copy_name, inode_id));
     return 0;
   }
-  RETURN_IF_ERROR(writer_.finish_object(inode_id, source));
+  RETURN_IF_ERROR(writer_.finish_object(parent.inode_id, inode_id, source));
   std::move(remove_temporary_file).Cancel();
   state_.count_entry(/*is_copied=*/true);
   return inode_id;
@@ -363,9 +365,13 @@ Result<void> EntryImporter::replace_unconfirmed_copy(ImportState::PendingLink& l
   if (existing && existing->inode_id == copy.inode_id) {
     return {};
   }
-  ASSIGN_OR_RETURN(const TargetObject object, writer_.get_object(copy.inode_id));
-  const Result<SourceObject> source = open_source_path(get_source_path(*link.parent, link.name),
-                                                       client::get_type_bits(object.access.type()));
+  const std::string source_path = get_source_path(*link.parent, link.name);
+  if (link.is_counted) {  // The copy was found under this name.
+    state_.report_failure(source_path, {static_cast<std::errc>(ESTALE), kConcurrentChangeMessage});
+    link.is_finished = true;
+    return {};
+  }
+  const Result<SourceObject> source = open_source_path(source_path, link.type_bits);
   InodeId inode_id = 0;
   if (source &&
       link.is_same_file(get_file_key(*source), client::get_time_ns(source->attributes.st_ctim))) {

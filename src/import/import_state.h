@@ -42,6 +42,7 @@ class ImportState {
     std::string name;
     FileKey key;
     int64_t change_time_ns = 0;
+    mode_t type_bits = 0;
     bool is_counted = false;
     bool is_finished = false;
 

@@ -1,5 +1,7 @@
 #include "import/target_writer.h"
 
+#include <algorithm>
+
 #include "base/serialization.h"
 #include "client/attribute_conversion.h"
 #include "client/operation/privileges.h"
@@ -165,7 +167,8 @@ Result<void> TargetWriter::write_data(InodeId inode_id, uint64_t offset, std::st
   });
 }
 
-Result<void> TargetWriter::finish_object(InodeId inode_id, const SourceObject& source) {
+Result<void> TargetWriter::finish_object(InodeId parent_id, InodeId inode_id,
+                                         const SourceObject& source) {
   const struct stat& attributes = source.attributes;
   client::AttributeChanges changes{.access_time_ns = client::get_time_ns(attributes.st_atim),
                                    .modification_time_ns = client::get_time_ns(attributes.st_mtim)};
@@ -181,7 +184,14 @@ Result<void> TargetWriter::finish_object(InodeId inode_id, const SourceObject& s
     changes.mode = source.access.mode();
     changes.extended_attribute = copy_attribute(source.access, kAccessAclName);
   }
-  return set_attributes(inode_id, changes);
+  return client_.run_attempt([&](client::Operation& operation) -> Result<void> {
+    ASSIGN_OR_RETURN(const client::InodeView view, operation.set_attributes(inode_id, changes));
+    if (std::ranges::count(view.access->parent_ids(), parent_id) == 0) {
+      return make_error(static_cast<std::errc>(ESTALE),
+                        "inode_id={} was removed from its directory", inode_id);
+    }
+    return {};
+  });
 }
 
 // While the extended attributes are a mixture of both states, only the readers of both have access.

@@ -47,8 +47,9 @@ class TargetWriter {
   Result<InodeId> create_object(InodeId parent_id, std::string_view name,
                                 const proto::Access& access, bool is_parent_set_group_id);
   Result<void> write_data(InodeId inode_id, uint64_t offset, std::string_view data);
-  // For an object from create_object that is not a directory.
-  Result<void> finish_object(InodeId inode_id, const SourceObject& source);
+  // For an object from create_object that is not a directory. Fails with ESTALE if it is no longer
+  // in `parent_id`: an unlinked file accepts writes while a program has it open.
+  Result<void> finish_object(InodeId parent_id, InodeId inode_id, const SourceObject& source);
 
   // Changes the owner, mode and extended attributes from `current` to `access`.
   Result<void> replace_access(InodeId inode_id, const proto::Access& current,
