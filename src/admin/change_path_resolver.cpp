@@ -7,8 +7,9 @@
 
 namespace epochfs::admin {
 
-ChangePathResolver::ChangePathResolver(AdminConnection& connection, const proto::ChangeSet& changes)
-    : connection_(connection) {
+ChangePathResolver::ChangePathResolver(CommittedStateReader& reader,
+                                       const proto::ChangeSet& changes)
+    : reader_(reader) {
   for (const proto::ObjectChange& change : changes.objects()) {
     for (const proto::EntryChange& entry : change.entries()) {
       add_link(entry.child_id(), change.inode_id(), entry.name());
@@ -55,7 +56,7 @@ void ChangePathResolver::add_link(InodeId child_id, InodeId parent_id, std::stri
 
 Result<void> ChangePathResolver::load_committed_links(InodeId inode_id) {
   std::vector<InodeId> parent_ids;
-  RETURN_IF_ERROR(connection_.run_operation([&](client::Operation& operation) -> Result<void> {
+  RETURN_IF_ERROR(reader_.run_read([&](client::Operation& operation) -> Result<void> {
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
     parent_ids.assign(access->parent_ids().begin(), access->parent_ids().end());
     return {};
@@ -74,7 +75,7 @@ Result<void> ChangePathResolver::load_directory(InodeId parent_id) {
   }
   for (uint64_t position = kFirstEntryPosition, previous = 0; position != previous;) {
     previous = position;
-    RETURN_IF_ERROR(connection_.run_operation([&](client::Operation& operation) {
+    RETURN_IF_ERROR(reader_.run_read([&](client::Operation& operation) {
       return operation.list_entries(parent_id, position, [&](const client::EntryView& entry) {
         if (!changed_entries_.contains({parent_id, std::string(entry.name)})) {
           add_link(entry.child_id, parent_id, entry.name);

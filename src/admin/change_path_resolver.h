@@ -6,7 +6,7 @@
 #include <string>
 #include <utility>
 
-#include "admin/admin_connection.h"
+#include "admin/committed_state_reader.h"
 
 namespace epochfs::admin {
 
@@ -14,7 +14,7 @@ namespace epochfs::admin {
 // them, and from the committed tree otherwise.
 class ChangePathResolver {
  public:
-  ChangePathResolver(AdminConnection& connection, const proto::ChangeSet& changes);
+  ChangePathResolver(CommittedStateReader& reader, const proto::ChangeSet& changes);
 
   // The result is relative to the root, and has only valid names as components. An object that has
   // no known name appears as "inode-N".
@@ -31,7 +31,7 @@ class ChangePathResolver {
   Result<void> load_committed_links(InodeId inode_id);
   Result<void> load_directory(InodeId parent_id);
 
-  AdminConnection& connection_;
+  CommittedStateReader& reader_;
   std::map<InodeId, Link> links_;
   std::map<InodeId, Link> removed_links_;
   std::set<std::pair<InodeId, std::string>> changed_entries_;  // As parent and name.

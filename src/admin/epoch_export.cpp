@@ -63,7 +63,7 @@ Result<client::InodeView> get_base_attributes(client::Operation& operation,
   ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(change.inode_id()));
   if (!google::protobuf::util::MessageDifferencer::Equals(view.status->version(),
                                                           change.expected_version())) {
-    return make_error(std::errc::invalid_argument, "the file has another version");
+    return make_error(static_cast<std::errc>(ESTALE), "the file has another version");
   }
   return view;
 }
@@ -204,7 +204,8 @@ class ChangeExporter {
  public:
   ChangeExporter(AdminConnection& connection, const proto::ChangeSet& changes, fs::path directory)
       : connection_(connection),
-        paths_(connection, changes),
+        reader_(connection),
+        paths_(reader_, changes),
         first_sequence_(changes.first_sequence()),
         directory_(std::move(directory)) {}
 
@@ -233,6 +234,7 @@ class ChangeExporter {
 
   Result<ExportSummary> write_manifest() {
     RETURN_IF_ERROR(storage::write_file_durably(directory_ / "changes.jsonl", manifest_));
+    summary_.read_error = reader_.get_transient_error();
     return summary_;
   }
 
@@ -294,7 +296,7 @@ class ChangeExporter {
     for (uint64_t offset = 0; offset < base_bytes;) {
       DataChunk chunk;
       const Result<void> result =
-          connection_.run_operation([&](client::Operation& operation) -> Result<void> {
+          reader_.run_read([&](client::Operation& operation) -> Result<void> {
             ASSIGN_OR_RETURN(chunk, read_base_chunk(operation, change, offset, base_bytes));
             return {};
           });
@@ -315,6 +317,7 @@ class ChangeExporter {
   }
 
   AdminConnection& connection_;
+  CommittedStateReader reader_;
   ChangePathResolver paths_;
   Sequence first_sequence_;
   fs::path directory_;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 
 #include "admin/admin_connection.h"
 
@@ -11,6 +12,8 @@ struct ExportSummary {
   uint64_t change_count = 0;
   uint64_t complete_file_count = 0;
   uint64_t partial_file_count = 0;
+  // If set, a repeated export may get more paths and data.
+  std::optional<Error> read_error;
 };
 
 // Writes `changes` into `output_directory`, which must be empty, as docs/operations.md describes.

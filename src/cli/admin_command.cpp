@@ -109,10 +109,12 @@ Result<void> export_session(admin::AdminConnection& connection, const AdminOptio
     fmt::print("Exported {} epochs: {} changed objects, {} complete and {} partial files.\n",
                epochs.epoch_count, summary.change_count, summary.complete_file_count,
                summary.partial_file_count);
-  }
-  if (const Result<void> result = connection.check_session(); !result) {
-    return make_error(result.error().code, "the export lacks committed paths and data: {}",
-                      result.error().message);
+    if (summary.read_error) {
+      return make_error(summary.read_error->code,
+                        "the export lacks committed paths and data: {}. Repeat it with another "
+                        "--output before `admin discard`",
+                        summary.read_error->message);
+    }
   }
   if (!epochs.is_complete) {
     return make_error(
