@@ -29,10 +29,16 @@ class HostResolver final : public asio::execution_context::service {
   // Starts a lookup, or joins the running one of `target`. `handler` runs on another thread.
   // Returns the result of the latest successful lookup, which is empty if there is none.
   Endpoints start_lookup(const HostAndPort& target, Handler handler);
+  // Later results for `target` begin after `endpoint`. An address that drops packets would
+  // otherwise consume the whole timeout of every connection attempt.
+  void report_timeout(const HostAndPort& target, const asio::ip::tcp::endpoint& endpoint);
 
  private:
   struct Host {
+    [[nodiscard]] Endpoints get_rotated_endpoints() const;
+
     Endpoints endpoints;
+    asio::ip::tcp::endpoint timed_out_endpoint;
     std::vector<Handler> handlers;  // Not empty while a lookup runs.
   };
 

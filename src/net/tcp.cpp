@@ -36,7 +36,10 @@ class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
       return;
     }
     timer_.expires_at(deadline);
-    timer_.async_wait([self = shared_from_this()](error_code) {
+    timer_.async_wait([self = shared_from_this(), target = *target](error_code) {
+      if (self->handler_ && self->is_connecting_) {
+        self->get_resolver().report_timeout(target, self->current_endpoint_);
+      }
       self->report_result(make_error(std::errc::timed_out, "cannot connect: timed out"));
     });
     error_code error;
@@ -49,11 +52,15 @@ class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
   }
 
  private:
+  HostResolver& get_resolver() {
+    return asio::use_service<HostResolver>(
+        asio::query(timer_.get_executor(), asio::execution::context));
+  }
+
   void resolve_host(const HostAndPort& target) {
     const asio::any_io_executor strand = timer_.get_executor();
-    auto& resolver = asio::use_service<HostResolver>(asio::query(strand, asio::execution::context));
     previous_endpoints_ =
-        resolver.start_lookup(target, [strand, weak = weak_from_this()](const auto& result) {
+        get_resolver().start_lookup(target, [strand, weak = weak_from_this()](const auto& result) {
           asio::post(strand, [weak, result] {
             if (const auto self = weak.lock()) {
               self->handle_lookup_result(result);
@@ -80,11 +87,16 @@ class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
     if (!handler_ || std::exchange(is_connecting_, true)) {
       return;
     }
-    asio::async_connect(socket_, endpoints,
-                        [self = shared_from_this()](error_code error, const tcp::endpoint&) {
-                          self->report_result(error ? make_socket_error("cannot connect", error)
-                                                    : make_socket_stream(std::move(self->socket_)));
-                        });
+    asio::async_connect(
+        socket_, endpoints,
+        [this](error_code, const tcp::endpoint& endpoint) {
+          current_endpoint_ = endpoint;
+          return true;
+        },
+        [self = shared_from_this()](error_code error, const tcp::endpoint&) {
+          self->report_result(error ? make_socket_error("cannot connect", error)
+                                    : make_socket_stream(std::move(self->socket_)));
+        });
   }
 
   void report_result(Result<std::unique_ptr<ByteStream>> result) {
@@ -99,6 +111,7 @@ class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
   asio::steady_timer lookup_timer_;
   HostResolver::Endpoints previous_endpoints_;
   bool is_connecting_ = false;
+  tcp::endpoint current_endpoint_;
   tcp::socket socket_;
   asio::steady_timer timer_;
   StreamHandler handler_;  // Empty once it has run.
