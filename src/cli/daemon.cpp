@@ -105,6 +105,8 @@ Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& add
                                                                       ? monitor::kEdgeMetricsPort
                                                                       : monitor::kServerMetricsPort,
                                                   .directory = options.data_directory}));
+  // Logins are ordered after this unit, and opening the storage can exceed its start timeout.
+  sd_notify(0, "READY=1\nSTATUS=opening the storage");
   return Daemon{std::make_unique<storage::DiskMonitor>(
                     options.data_directory, disk_bytes, max_ballast_bytes,
                     /*enforces_limit=*/role == proto::ROLE_SERVER && disk_bytes < free_bytes),
@@ -129,7 +131,7 @@ void restart_process() {
 
 void wait_for_termination_signal(const Daemon& daemon) {
   const MetricSource metrics([&](MetricList& list) { add_disk_metrics(daemon, list); });
-  sd_notify(0, "READY=1");
+  sd_notify(0, "STATUS=serving");
   const sigset_t signals = get_termination_signals();
   int signal_number = 0;
   CHECK(sigwait(&signals, &signal_number) == 0);

@@ -42,7 +42,8 @@ Result<void> run_mount(MountArguments arguments) {
     return mount::run_mount_daemon(options);
   };
   if (arguments.is_foreground) {
-    return run_daemon([](const std::filesystem::path&) { sd_notify(0, "READY=1"); });
+    return run_daemon(
+        [](const std::filesystem::path&) { sd_notify(0, "READY=1\nSTATUS=serving"); });
   }
   return system::run_in_background_process(run_daemon);
 }

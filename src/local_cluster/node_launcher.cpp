@@ -4,12 +4,14 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <array>
 #include <chrono>
 #include <csignal>
 #include <fstream>
 #include <functional>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -176,7 +178,11 @@ class NodeLauncher {
  private:
   Result<void> wait_for_notification(const StartingNode& starting) const {
     return wait_until(starting, "did not become ready", timeout_, [&] {
-      return recv(starting.readiness.descriptor.get(), nullptr, 0, 0) >= 0;
+      std::array<char, 256> message{};
+      const ssize_t size_bytes =
+          recv(starting.readiness.descriptor.get(), message.data(), message.size(), 0);
+      return size_bytes > 0 &&
+             std::string_view(message.data(), size_bytes).ends_with("STATUS=serving");
     });
   }
 
