@@ -8,8 +8,9 @@ add_custom_target(manual ALL DEPENDS ${manual})
 
 install(TARGETS epochfs)
 install(PROGRAMS mount.epochfs DESTINATION sbin)
-# umount(8) looks for its helper under the type that the kernel reports.
+# umount(8) and `mount -o remount` look for their helpers under the type that the kernel reports.
 foreach(type fuse.epochfs fuseblk.epochfs)
+  install(PROGRAMS mount.epochfs DESTINATION sbin RENAME mount.${type})
   install(PROGRAMS umount.epochfs DESTINATION sbin RENAME umount.${type})
 endforeach()
 install(PROGRAMS stop-mounts DESTINATION libexec/epochfs)

@@ -16,6 +16,7 @@ def install_mount_helpers(cluster, options=""):
     (package / "bin/epochfs").symlink_to(EPOCHFS)
     shutil.copy(packaging / "mount.epochfs", package / "sbin")
     for type_name in ("fuse", "fuseblk"):
+        shutil.copy(packaging / "mount.epochfs", package / f"sbin/mount.{type_name}.epochfs")
         shutil.copy(packaging / "umount.epochfs", package / f"sbin/umount.{type_name}.epochfs")
     fstab_path = cluster.work_directory / "fstab"
     fstab_path.write_text(
