@@ -1,6 +1,6 @@
 # Bug 18: `flush` flushed the wrong mount through a symlink
 
-Status: partly fixed.
+Status: fixed.
 
 ## Found by
 
@@ -22,12 +22,11 @@ the mount by device number. `status` and `stats` must neither wait nor recall, s
 links that it has cached for them. `recover` does the same if a discard fails the lookup. For other links, the
 shard adds the committed target to its path report, which takes no lease.
 
-## What remains
-
-The servers resolve no names for a restricted credential without a path check, which can wait for a recall. With
-such a credential, or without a connection, `status` and `stats` of a link that the mount has not cached
-describe the mount that holds the link. Neither command saves anything.
-`tests/reproducers/operator/restricted_status_follows_no_symlink.py` is the expected failure.
+The servers resolve no names for a restricted credential without a path check, which can wait for a recall. With such a
+credential, without a connection, or for a user who may not see paths, the command lets the kernel resolve the path in a child
+process. If that takes 2 s, the command fails. Failing at once was rejected, because workstations have restricted credentials, and
+`status` of a blocked path is how their users find the blocker. For that reason `status` also prints its report before it fails.
+`restricted_status_follows_no_symlink.py` and `disconnected_status_follows_no_symlink.py` fail on 0.3.0.
 
 ## Tests
 

@@ -118,6 +118,7 @@ Result<void> print_statistics(const StatsArguments& arguments) {
     return make_error(std::errc::invalid_argument, "--interval must be positive");
   }
   ASSIGN_OR_RETURN(const mount::PathStatus status, mount::query_path_status(arguments.path));
+  RETURN_IF_ERROR(status.resolution);
   const system::MountEntry& mount = status.mount;
   ASSIGN_OR_RETURN(Sample start, take_sample(mount));
   for (uint64_t index = 0; arguments.row_count == 0 || index < arguments.row_count; ++index) {

@@ -16,7 +16,7 @@ Result<void> print_status(const StatusArguments& arguments) {
   ASSIGN_OR_RETURN(const mount::PathStatus status, mount::query_path_status(arguments.path));
   fmt::print("{}",
              arguments.is_json ? status.report.dump() + '\n' : mount::format_status(status.report));
-  return {};
+  return status.resolution;
 }
 
 }  // namespace

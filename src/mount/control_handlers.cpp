@@ -73,6 +73,8 @@ void handle_status(const std::vector<std::string>& subdirectory_names, fuse::Fus
           report["redirected_path"] =
               absl::CEscape(expand_symlink(names, root_index, *inspection.symlink).string());
         }
+        report["may_have_symlink"] =
+            !includes_paths || !(inspection.is_path_cached || inspection.path_holders);
         report["daemon_pid"] = getpid();
         report["probes"] = get_probe_counts();
         on_reply(std::move(report));

@@ -37,7 +37,8 @@ struct Inspection {
   std::map<WaitReason, uint64_t> wait_counts;
   std::map<InodeId, std::string> blocked_paths;  // For the first blockers in `cluster`.
   std::optional<PathHolders> path_holders;       // Absent if a shard on the path does not answer.
-  std::optional<PathSymlink> symlink;            // Absent unless it is cached.
+  std::optional<PathSymlink> symlink;            // Absent unless the cache or a shard has it.
+  bool is_path_cached = false;  // The cache has each entry of the path, and its last object.
 };
 
 }  // namespace epochfs::client

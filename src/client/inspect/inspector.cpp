@@ -102,7 +102,9 @@ void Inspector::start_inspection(const std::vector<std::string>& path_names,
     pending->query = resolve_cached_names(session->cache, path_names);
     pending->resolved_name_count = path_names.size() - pending->query.names_size();
     const Inode* inode = session->cache.find_inode(pending->query.inode_id());
-    if (inode != nullptr && inode->has_access && inode->access.type() == proto::FILE_TYPE_SYMLINK) {
+    const bool has_type = inode != nullptr && inode->has_access;
+    pending->result.is_path_cached = has_type && pending->query.names().empty();
+    if (has_type && inode->access.type() == proto::FILE_TYPE_SYMLINK) {
       pending->result.symlink = {pending->resolved_name_count - 1, inode->access.symlink_target()};
     }
   }
