@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from contextlib import contextmanager
 
 import pytest
@@ -122,11 +123,19 @@ def test_a_repeated_execution_needs_no_server(start_cluster):
 
 
 def test_a_dead_mount_protects_its_program_only_until_its_expiry(start_cluster):
-    cluster = start_cluster(servers=1, edges=0, rtt="10ms", lease="3s")
+    lease_seconds = 3
+    cluster = start_cluster(servers=1, edges=0, rtt="10ms", lease=f"{lease_seconds}s")
     paths = install_program(cluster.mounts)
     with subprocess.Popen([paths[1]], stdin=subprocess.PIPE) as process:
+        with expect_errno(errno.ETXTBSY):
+            open_and_close(paths[0], os.O_WRONLY)
+        kill_time = time.monotonic()
         cluster.kill_node("mount-1")
+        # Unlike a write, this recalls no lease, so only the protection can delay it.
+        open_and_close(paths[0], os.O_WRONLY)
+        assert time.monotonic() - kill_time > lease_seconds / 2
         paths[0].write_bytes(b"new")
+        assert paths[0].read_bytes() == b"new"
         process.kill()
 
 
