@@ -3,9 +3,11 @@
 # Installs the missing packages of the given groups in packages.txt.
 set -euo pipefail
 
+release=$(cut --delimiter=. --fields=1 /etc/debian_version)
 missing_packages=()
 while read -r group package program; do
-  if [[ -n $group && " $* " == *" $group "* && (-z $program || -z $(command -v "$program")) &&
+  if [[ -n $group && " $* " == *" ${group%"@$release"} "* &&
+    (-z $program || -z $(command -v "$program")) &&
     $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
     missing_packages+=("$package")
   fi

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Provides build/promtool, which tests the alert rules, unless promtool is installed. It only
-# unpacks Debian's package, because an installation would start a Prometheus server.
+# Provides build/promtool, which tests the alert rules, unless promtool is installed. Debian 12
+# has it only in the package prometheus, whose installation would start a server, so that is unpacked.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
