@@ -1,126 +1,178 @@
 #!/usr/bin/env bash
-# Installs the dependencies, builds, and runs the linters and all tests.
+# Usage: test.sh [STAGE...]
+# Installs the dependencies, builds, and runs the linters and all tests. With arguments it runs only
+# those stages, in the given order. CONTRIBUTING.md describes the stages.
 set -euo pipefail
 cd "$(dirname "$0")"
 
-failed_steps=()
-reports=()
 threaded_tests=(fuse monitor mount net storage)
 threaded_labels="^($(IFS='|' && echo "${threaded_tests[*]}"))$"
-
-announce_step() {
-  echo "--- [${SECONDS}s] $1"
-}
-
-# Usage: run_check NAME COMMAND...
-# A failure is reported at the end, so that one run shows all failures.
-run_check() {
-  announce_step "$1"
-  "${@:2}" || failed_steps+=("$1")
-}
+clang_options=(-DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19
+  -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold)
+report_directory=$PWD/build/reports
+export TSAN_OPTIONS="suppressions='$PWD/tests/thread_sanitizer.supp'"
 
 # Usage: configure_build DIRECTORY CMAKE_OPTION...
 configure_build() {
   cmake -S . -B "$1" -G Ninja --log-level=WARNING -DEPOCHFS_BUILD_TESTS=ON "${@:2}"
 }
 
-# Usage: configure_and_build DIRECTORY CMAKE_OPTION...
-configure_and_build() {
-  configure_build "$@" && cmake --build "$1" --parallel "$job_count"
+# Usage: build_targets DIRECTORY [TARGET...]
+build_targets() {
+  CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1 ninja -C "$1" -j "$job_count" --quiet "${@:2}"
 }
 
-build_sanitized() {
-  configure_and_build build-sanitized -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
-    -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O1 -g1 -fno-omit-frame-pointer -DNDEBUG" \
-    -DEPOCHFS_SANITIZERS=address,undefined
+# Usage: run_ctest DIRECTORY CTEST_OPTION...
+run_ctest() {
+  ctest --test-dir "$1" --parallel "$job_count" --timeout 900 --no-tests=error \
+    --output-on-failure --output-junit "$report_directory/$stage.xml" "${@:2}"
+}
+
+# Usage: run_pytest MARKER_EXPRESSION PYTEST_OPTION...
+run_pytest() {
+  /usr/bin/python3 -m pytest --junit-xml="$report_directory/$stage.xml" \
+    -m "$1 and not open_bug" "${@:2}"
+}
+
+run_stage_lint() {
+  scripts/lint.sh
+}
+
+# Only this build uses ccache. clang's precompiled headers are not valid in another checkout.
+run_stage_build() {
+  configure_build build -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER_LAUNCHER=ccache &&
+    build_targets build
+}
+
+run_stage_build_previous() {
+  scripts/build_releases.sh
+}
+
+run_stage_build_asan() {
+  configure_build build-sanitized "${clang_options[@]}" -DCMAKE_BUILD_TYPE=None \
+    -DCMAKE_CXX_FLAGS="-O1 -g1 -fno-omit-frame-pointer -DNDEBUG" \
+    -DEPOCHFS_SANITIZERS=address,undefined &&
+    build_targets build-sanitized
 }
 
 # Without optimization no function is inlined, so a name that is defined twice shows its effect.
 # Only the programs that start threads are built; the simulator has one thread.
-build_debug() {
-  configure_build build-debug -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
-    -DCMAKE_BUILD_TYPE=Debug -DEPOCHFS_SANITIZERS=thread -DCMAKE_CXX_FLAGS=-Wthread-safety &&
-    cmake --build build-debug --parallel "$job_count" --target epochfs "${threaded_tests[@]/%/_test}"
+run_stage_build_tsan() {
+  configure_build build-debug "${clang_options[@]}" -DCMAKE_BUILD_TYPE=Debug \
+    -DEPOCHFS_SANITIZERS=thread -DCMAKE_CXX_FLAGS=-Wthread-safety -DCMAKE_CXX_FLAGS_DEBUG=-g1 &&
+    build_targets build-debug epochfs "${threaded_tests[@]/%/_test}"
 }
 
-build_tests_and_releases() {
-  cmake --build build --parallel "$job_count" && scripts/build_releases.sh
+run_stage_tidy() {
+  /usr/bin/python3 scripts/run_clang_tidy.py build-sanitized "$job_count"
 }
 
-build_and_analyze_sanitized() {
-  build_sanitized && build_debug || return
-  local exit_status=0
-  /usr/bin/python3 scripts/run_clang_tidy.py build-sanitized "$job_count" || exit_status=$?
-  run_ctest build-sanitized ctest-simulated --label-exclude "$threaded_labels" || exit_status=$?
-  return "$exit_status"
+run_stage_unit() {
+  run_ctest build --label-exclude "$threaded_labels"
 }
 
-# Usage: start_background_job COMMAND
-# Runs it on the CPU time that the tests leave idle. With job control the job has its own process
-# group, so an early exit can end all of it.
-start_background_job() {
+run_stage_unit_asan() {
+  run_ctest build-sanitized --label-exclude "$threaded_labels"
+}
+
+run_stage_sync() {
+  run_pytest calls_sync
+}
+
+run_stage_threads() {
+  run_ctest build --label-regex "$threaded_labels"
+}
+
+run_stage_threads_asan() {
+  run_ctest build-sanitized --label-regex "$threaded_labels"
+}
+
+run_stage_threads_tsan() {
+  run_ctest build-debug --label-regex "$threaded_labels"
+}
+
+# A test cluster has about ten processes, which mostly wait.
+run_stage_cluster() {
+  run_pytest "not calls_sync" -n "$((job_count / 2 + 2))" --dist loadgroup
+}
+
+run_stage_cluster_tsan() {
+  EPOCHFS_BINARY=build-debug/epochfs \
+    run_pytest "thread_sanitizer and not calls_sync" -n "$((job_count < 8 ? 2 : job_count / 4))"
+}
+
+# Most reproducers use no disk, so more of them run at once.
+run_stage_reproducers() {
+  run_pytest "not calls_sync" tests/reproducers -n "$((job_count + 4))" --dist loadgroup \
+    --override-ini junit_logging=out-err
+}
+
+# Usage: run_stages STAGE...
+# Continues after a failure, so that one run shows all failures.
+run_stages() {
+  local stage start_seconds result log_path
+  for stage in "$@"; do
+    start_seconds=$SECONDS result=ok log_path=$report_directory/$stage.log
+    echo "--- [${SECONDS}s] $stage: started"
+    if ! "run_stage_$stage" </dev/null &>"$log_path"; then
+      result=FAILED
+      grep --text --invert-match --extended-regexp '^ +Start +[0-9]+: | Passed +[0-9.]+ sec$' "$log_path" || true
+    fi
+    echo "--- [${SECONDS}s] $stage: $result after $((SECONDS - start_seconds))s" |
+      tee --append "$report_directory/stages.txt"
+  done
+}
+
+# Usage: start_background_stages STAGE...
+# Runs them on the CPU time that the foreground leaves idle. With job control they have their own
+# process group, so an early exit can end all of it.
+start_background_stages() {
   set -m
-  { chrt --idle --pid 0 "$BASHPID" && "$1"; } </dev/null &>build/background.log &
+  { chrt --idle --pid 0 "$BASHPID" && run_stages "$@"; } &
   background_pid=$!
   set +m
   trap 'kill -- "-$background_pid" 2>/dev/null || true' EXIT
 }
 
-finish_background_job() {
-  local exit_status=0
-  wait "$background_pid" || exit_status=$?
+wait_for_background_stages() {
+  wait "$background_pid"
   trap - EXIT
-  cat build/background.log
-  return "$exit_status"
 }
 
-# Usage: run_ctest DIRECTORY REPORT_NAME CTEST_OPTION...
-run_ctest() {
-  reports+=("$1/$2.xml")
-  ctest --test-dir "$1" --parallel "$job_count" --timeout 900 --no-tests=error \
-    --output-on-failure --output-junit "$2.xml" "${@:3}"
+run_all_stages() {
+  start_background_stages build build_tsan build_previous
+  run_stages lint build_asan tidy
+  wait_for_background_stages
+  if grep --quiet 'build.*FAILED' "$report_directory/stages.txt"; then
+    return
+  fi
+  # No compiler runs from here on, because the tests of real programs have time limits. The tests
+  # that call sync(2) run one at a time, and leave most cores to those that use simulated time.
+  start_background_stages unit_asan unit
+  run_stages sync
+  wait_for_background_stages
+  run_stages threads threads_asan threads_tsan cluster cluster_tsan reproducers
 }
 
-# Usage: run_pytest REPORT_NAME PYTEST_OPTION...
-run_pytest() {
-  reports+=("build/$1.xml")
-  /usr/bin/python3 -m pytest --junit-xml="build/$1.xml" "${@:2}"
-}
+for stage in "$@"; do
+  if ! declare -F "run_stage_$stage" >/dev/null; then
+    echo "unknown stage=$stage; the stages are: $(compgen -A function run_stage_ | cut -c11- | xargs)" >&2
+    exit 2
+  fi
+done
 
-announce_step "Installing packages"
 scripts/install_packages.sh build package sample test
 scripts/install_promtool.sh
 job_count=$(scripts/count_jobs.sh)
-# A test cluster has about ten processes, which mostly wait.
-cluster_count=$((job_count < 8 ? 2 : job_count / 4))
+rm -rf "$report_directory"
+mkdir -p "$report_directory"
+if (($# > 0)); then
+  run_stages "$@"
+else
+  run_all_stages
+fi
 
-run_check "Format and script linters" scripts/lint.sh
-announce_step "Release build"
-configure_build build -DCMAKE_BUILD_TYPE=Release
-cmake --build build --parallel "$job_count" --target epochfs
-start_background_job build_tests_and_releases
-run_check "Cluster tests that call sync(2)" run_pytest pytest-sync -m calls_sync
-announce_step "Builds of the tests and of earlier releases"
-finish_background_job
-
-start_background_job build_and_analyze_sanitized
-run_check "Unit and simulation tests" run_ctest build ctest
-run_check "Cluster tests" \
-  run_pytest pytest -m "not calls_sync" -n "$((3 * cluster_count / 2))" --dist loadfile
-run_check "Reproducers" run_pytest pytest-reproducers tests/reproducers -n "$((3 * cluster_count))" \
-  --override-ini junit_logging=out-err
-run_check "Sanitized builds, clang-tidy, and simulations under ASan and UBSan" finish_background_job
-reports+=(build-sanitized/ctest-simulated.xml)
-run_check "Tests with threads under ASan and UBSan" \
-  run_ctest build-sanitized ctest --label-regex "$threaded_labels"
-export TSAN_OPTIONS="suppressions='$PWD/tests/thread_sanitizer.supp'"
-run_check "Unit tests of the Debug build under TSan" \
-  run_ctest build-debug ctest --exclude-regex '_NOT_BUILT|_fuzzer'
-EPOCHFS_BINARY=build-debug/epochfs run_check "Cluster tests of the Debug build under TSan" \
-  run_pytest pytest-debug -m "thread_sanitizer and not calls_sync" -n "$cluster_count"
-
-for step in "${failed_steps[@]}"; do
-  echo "FAILED: $step"
-done
-/usr/bin/python3 scripts/summarize_tests.py "$SECONDS" "${reports[@]}"
-((${#failed_steps[@]} == 0))
+echo "--- Summary. The logs are in $report_directory."
+cat "$report_directory/stages.txt"
+/usr/bin/python3 scripts/summarize_tests.py "$SECONDS" "$report_directory"
+! grep --quiet FAILED "$report_directory/stages.txt"

@@ -170,8 +170,8 @@ def test_two_mounts_move_directories_that_the_other_watches(directories):
         assert sorted(os.listdir(directory / "a")) == ["0", "1"]
 
 
-def expect_bug(number, strict=True):
-    return pytest.mark.xfail(raises=pytest.fail.Exception, strict=strict, reason=f"bug {number}")
+def expect_bug(number):
+    return pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason=f"bug {number}")
 
 
 def test_paths_follow_a_move_during_an_expired_session(start_cluster):
@@ -187,11 +187,7 @@ def test_paths_follow_a_move_during_an_expired_session(start_cluster):
 
 @pytest.mark.parametrize(
     "flags",
-    [
-        os.O_RDONLY,
-        os.O_RDWR | os.O_APPEND,
-        pytest.param(os.O_RDWR, marks=expect_bug(52, strict=False)),
-    ],
+    [os.O_RDONLY, os.O_RDWR | os.O_APPEND, os.O_RDWR],
 )
 def test_a_truncation_within_a_page_reaches_the_other_kernel(directories, flags):
     (directories[0] / "file").write_bytes(bytes(100))
@@ -201,8 +197,9 @@ def test_a_truncation_within_a_page_reaches_the_other_kernel(directories, flags)
             os.truncate(directories[0] / "file", size)
             first_size = get_kernel_size(watcher)
             wait_until(lambda: get_kernel_size(watcher) == size)
-            if first_size != size:
-                pytest.fail(f"FIONREAD is {first_size} instead of {size}")
+            if first_size != size and flags == os.O_RDWR:
+                pytest.xfail(f"bug 52: FIONREAD is {first_size} instead of {size}")
+            assert first_size == size
 
 
 def test_a_truncation_keeps_the_link_count_of_the_other_kernel(directories):
@@ -261,12 +258,7 @@ def mount_tmpfs(path):
 @pytest.mark.parametrize("target", ["new", "parent/new"])
 @pytest.mark.parametrize(
     "call",
-    [
-        os.stat,
-        os.listdir,
-        lambda path: (path / "file").touch(),
-        pytest.param(os.statvfs, marks=expect_bug(500, strict=False)),
-    ],
+    [os.stat, os.listdir, lambda path: (path / "file").touch(), os.statvfs],
     ids=["stat", "listdir", "touch", "statvfs"],
 )
 def test_a_use_of_the_old_name_during_a_rename_keeps_the_mounts(directories, call, target):
@@ -292,8 +284,9 @@ def test_a_use_of_the_old_name_during_a_rename_keeps_the_mounts(directories, cal
         rename.result(TIMEOUT_SECONDS)
         wait_until(is_name_absent)
         assert error_numbers == {errno.ENOENT}
-        if not is_mounted():
-            pytest.fail("the tmpfs was detached")
+        if not is_mounted() and call is os.statvfs:
+            pytest.xfail("bug 500: the tmpfs was detached")
+        assert is_mounted()
 
 
 @needs_root

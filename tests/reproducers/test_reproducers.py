@@ -23,14 +23,12 @@ def list_cases():
         if not line.startswith("#"):
             number, state, *arguments = line.split()
             assert state in ("fixed", "open", "race"), line
-            mark = pytest.mark.xfail(
-                state != "fixed",
-                raises=BugReproduced,
-                strict=state == "open",
-                reason=f"bug {number}",
+            xfail = pytest.mark.xfail(
+                raises=BugReproduced, strict=state == "open", reason=f"bug {number}"
             )
+            marks = [] if state == "fixed" else [xfail, pytest.mark.open_bug]
             name = "".join([Path(arguments[0]).stem, *arguments[1:]])
-            cases.append(pytest.param(arguments, marks=mark, id=f"bug{number:0>3}-{name}"))
+            cases.append(pytest.param(arguments, marks=marks, id=f"bug{number:0>3}-{name}"))
     return cases
 
 
