@@ -63,10 +63,10 @@ The script ran on one core (`taskset`) of a machine with a load average of 55 to
 Only part 3 was kept. Parts 1 and 2 caused [bug 890](bug-890-cached-holes-shorten-append.md) and made
 [bug 891](bug-891-waiting-holder-causes-enospc.md) more frequent, and those wrong answers are worse than the wait.
 
-## Limit
+## The wait is removed
 
-On one overloaded core, the script can still exceed its limit. A drain that waits for a refused write needs a probe: 1 s and two scans. A write needs two
-refusals before it fails, and so can wait for several probes. No timeout bounds their sum.
+A recall of space no longer drains the file, so it waits for no write; see [The space that cached pages need](../held-space.md).
+`AWriteGetsTheSpaceOfItsFilesPagesWithoutAProbe` in `tests/kernel_model/full_file_system_test.cpp` covers it. The script is unchanged.
 
 ## Failed attempts
 

@@ -1,6 +1,6 @@
 # Bug 361: a read of holes causes ENOSPC on its own mount
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -14,10 +14,11 @@ A shard recalls the space that the requester's own pages hold, but its refusal o
 
 ## Fix
 
-After each refusal, every call waits for the releases that have started. The release of a write's own file passes that
-write as a stalled resize. A page fault waits once, and then asks again. Three requests do not wait, because a release
-can depend on them: a write-back, which has its space, a truncation, which can use the overdraft, and a fill while its
-file has a resize.
+After each refusal, every call waits for the releases that have started. Only a write-back, which has its space, and a
+truncation, which can use the overdraft, do not wait, because a release can depend on them.
+
+At first a release waited for each write of its file, so a page fault beside one could not wait for it
+([bug 422](bug-422-fill-waits-for-held-space.md)), and got an early `SIGBUS`. See [The space that cached pages need](../held-space.md).
 
 ## Tests
 
@@ -25,15 +26,9 @@ file has a resize.
 `test_cached_holes_release_their_space` in `tests/cluster/test_mappings_without_space.py` failed before the last fix,
 and all pass with it. No wait hung in 4,000 seeds of the kernel model that all had a capacity of 512 KiB.
 
+`tests/reproducers/data/store_beside_waiting_write_gets_early_sigbus.py` showed that `SIGBUS`, and passes now. So does
+`AStoreBesideAWaitingWriteGetsTheSpaceOfCachedHoles` in `tests/kernel_model/full_file_system_test.cpp`.
+
 ## Cost
 
-Such a call waits for the write-back of the mount's mapped pages, and 1 to 2 s if its own file holds space.
-
-## What remains
-
-A page fault can get an early `SIGBUS` if a `write` or truncation of its file is in progress during each
-of its refusals. It cannot wait then; see [bug 422](bug-422-fill-waits-for-held-space.md).
-
-`tests/reproducers/data/store_beside_waiting_write_gets_early_sigbus.py` is the expected failure. Its write of 8 MiB runs out
-of space after its first requests, so the release waits until that call counts as stalled. Writes of 1 MiB, overwrites, and
-extending truncations of a file that held no space raised no `SIGBUS`.
+Such a call waits for the write-back of the mount's mapped pages.

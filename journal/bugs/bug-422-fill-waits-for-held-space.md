@@ -11,7 +11,7 @@ space. That waited for a refresh, which slept on the page of the fill.
 
 ## Fix
 
-A fill does not wait while its file has a resize.
+A release waits for no resize; see [The space that cached pages need](../held-space.md).
 
 ## Tests
 
@@ -19,4 +19,4 @@ Seeds 6000000338 and 6000000750 failed before and passed after.
 
 ## Cost
 
-Such a fill can still get the early `ENOSPC` of that bug.
+None.

@@ -1,6 +1,6 @@
 # Bug 594: stores after a refused write are discarded
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -13,6 +13,10 @@ mount gave `EIO`.
 
 The whole pages of a cached write are valid before its request, and are dropped only after the reply.
 
+## Fix
+
+That of [bug 592](bug-592-stores-beside-refused-writes.md).
+
 ## Failed attempt
 
 They were dropped first, and the write then asked for space again. That lost saved data (bug 655), and was undone.
@@ -20,7 +24,7 @@ They were dropped first, and the write then asked for space again. That lost sav
 ## Tests
 
 `tests/reproducers/programs/stores_after_refused_writes_exceed_overdraft.py` failed in three of three runs for the tester,
-and is an expected failure.
+and passes now. So does `ARefusedWriteLeavesNoPageForALaterStore` in `tests/kernel_model/full_file_system_test.cpp`.
 
 ## Cost
 

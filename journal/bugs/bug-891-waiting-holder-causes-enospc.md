@@ -1,6 +1,6 @@
 # Bug 891: a holder that waits for space causes ENOSPC on another mount
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -17,12 +17,18 @@ Commit 4dea1991 extended the rule to sessions that start to wait during the recl
 
 ## Attempts
 
-That commit's changes to the reclaim and to stalled writes were undone, because they made this bug more frequent. The older rule
-stays: a write that waits for space can block the release of its own mount's pages.
+That commit's changes to the reclaim and to stalled writes were undone, because they made this bug more frequent.
+
+## Fix
+
+A session confirms the flush of a recall only after it has returned the space of its pages; see [The space that cached pages need](../held-space.md).
 
 ## Tests
 
-`tests/reproducers/data/waiting_holder_causes_remote_enospc.py` stops at its first failed round. The machine's load varied.
+`AMountThatWaitsForSpaceReleasesItsCachedHolesForAnother` in `tests/kernel_model/full_file_system_test.cpp` covers the fix.
+
+`tests/reproducers/data/waiting_holder_causes_remote_enospc.py` stops at its first failed round. It passed with the fix.
+Before that, under a varying load:
 
 | Build | Failed runs | Failed rounds |
 |---|---|---|

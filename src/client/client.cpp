@@ -9,6 +9,7 @@
 #include "client/check/check_runner.h"
 #include "client/inspect/inspector.h"
 #include "client/link/cluster_status_query.h"
+#include "client/operation/space_plan.h"
 #include "client/session_life_cycle.h"
 
 namespace epochfs::client {
@@ -55,6 +56,13 @@ class SessionClient final : public Client {
       session->grants.set_held_bytes(*inode, 0);
       session->cache.erase_page_reservation(*inode);
     }
+  }
+
+  bool may_have_holes(InodeId inode_id) override {
+    Session* session = sessions_.get_session();
+    Inode* inode = session != nullptr ? session->cache.find_inode(inode_id) : nullptr;
+    return inode == nullptr || !inode->page_reservation ||
+           !is_fully_stored(session->blocks, *inode);
   }
 
   proto::OverdraftState get_overdraft_state(InodeId inode_id) override {

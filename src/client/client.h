@@ -16,6 +16,7 @@
 #include "client/client_status.h"
 #include "client/inspect/inspection.h"
 #include "client/operation.h"
+#include "client/overlay/page_reservation.h"
 #include "disk_cache/disk_cache_options.h"
 #include "model/key.h"
 #include "proto/shard.pb.h"
@@ -75,6 +76,12 @@ class UpperCache {
   // recall need not wait.
   virtual bool write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) = 0;
 
+  // Writes back and drops the pages that `ranges` of a file have now, then runs `on_done` as a
+  // later task. The file stays reserved. It must not wait for an operation that waits for space,
+  // other than a write-back or a truncation. A cache that reserves pages must override it.
+  virtual void release_page_space(InodeId /*inode_id*/, const std::vector<ByteRange>& /*ranges*/,
+                                  const std::function<void(const KeptPages&)>& /*on_done*/) {}
+
   // Runs `on_done` as a later task, once this cache shows the mutations of `ranges` that have been
   // answered. Other clients may see them afterwards. Returns false instead if it already does.
   virtual bool wait_for_mutations(const std::vector<KeyRange>& /*ranges*/,
@@ -124,6 +131,8 @@ class Client {
 
   // Ends the reservation of a file's pages, if it has any; see Operation::reserve_pages.
   virtual void release_pages(InodeId inode_id) = 0;
+  // False only if the file has reserved pages, and no write below its size needs space.
+  [[nodiscard]] virtual bool may_have_holes(InodeId inode_id) = 0;
   // Returns the last known state of the file's shard.
   virtual proto::OverdraftState get_overdraft_state(InodeId inode_id) = 0;
   // Reports that changed pages of the file were not written back. Mutations and saves then fail as

@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "client/client_status.h"
 #include "client/locks/file_lock.h"
+#include "model/file_allocation.h"
 #include "model/identifiers.h"
 #include "model/space.h"
 #include "proto/model.pb.h"
@@ -24,6 +25,8 @@ inline constexpr std::errc kWouldBlock = std::errc::operation_would_block;
 
 // Limit on the data of one read or write.
 inline constexpr uint64_t kMaxTransferBytes = 8 * kMiB;
+// See Operation::reserve_write.
+inline constexpr uint64_t kUnknownWriteBytes = kMiB;
 
 // Points into the cache. Valid until the next mutation or the end of the attempt.
 struct InodeView {
@@ -197,6 +200,10 @@ class Operation {
   // the session: it takes the exclusive lease and holds the space. It is no mutation. The
   // UpperCache must drop the pages of the file in write_back_ranges.
   virtual Result<void> reserve_pages(InodeId inode_id, uint64_t offset, uint64_t size_bytes) = 0;
+  // The same for the part below the file's size of a write that the UpperCache is about to copy
+  // into its pages. It loads no block. Without `range`, it holds the space for kUnknownWriteBytes
+  // at any offset, until the next call for the file.
+  virtual Result<void> reserve_write(InodeId inode_id, const std::optional<ByteRange>& range) = 0;
   // Fetches the ranges into the cache once, without those that are not part of a readable file.
   // Together they may cover the `prefetch_bytes` of the result, which a call without ranges
   // returns.

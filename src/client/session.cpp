@@ -37,6 +37,8 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
                activity, environment.upper_cache, environment.should_defer_recall,
                environment.retry_all_operations, rights.is_restricted()}),
       grants(requester, pipeline, allocator),
+      space_recalls({context, requester, pipeline, cache, grants, environment.upper_cache,
+                     environment.retry_all_operations}),
       block_reader(context, requester, office_cache),
       publisher(context, requester, blocks, office_cache),
       fetcher(context, block_reader, cache, blocks, environment.disk_cache),
@@ -63,8 +65,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
               sharing.record_recall(notification.recall());
               recalls.receive_recall(notification.shard_id(), notification.recall());
             } else if (notification.has_space_recall()) {
-              grants.receive_recall(notification.shard_id(), notification.space_recall());
-              recalls.recall_held_space(notification.shard_id());
+              space_recalls.receive_recall(notification.shard_id(), notification.space_recall());
             } else if (notification.lock_recall().has_probe()) {
               deadlocks.receive_probe(decode_lock_target(notification.lock_recall().target()),
                                       notification.lock_recall().probe());

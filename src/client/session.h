@@ -20,6 +20,7 @@
 #include "client/lease/shared_object_sweeper.h"
 #include "client/lease/sharing_tracker.h"
 #include "client/lease/space_grants.h"
+#include "client/lease/space_recall_handler.h"
 #include "client/lease/unused_lease_sweeper.h"
 #include "client/link/session_lease.h"
 #include "client/link/session_opener.h"
@@ -96,6 +97,7 @@ struct Session {
   ActivityTracker activity;
   RecallHandler recalls;
   SpaceGrants grants;
+  SpaceRecallHandler space_recalls;
   BlockReader block_reader;
   OfficePublisher publisher;
   BlockFetcher fetcher;

@@ -230,38 +230,6 @@ bool RecallHandler::is_writing_back(InodeId inode_id) const {
   });
 }
 
-// A file has one such write-back at a time. Each one postpones the reads of the file, for which it
-// may itself have to wait, so a series of overlapping ones would never end.
-void RecallHandler::recall_held_space(ShardId shard_id) {
-  ++space_recall_count_;
-  std::vector<KeyRange> ranges;
-  for (const auto& [inode_id, reservation] : session_.cache.get_page_reservations()) {
-    // Pages that hold no grant may still occupy the reservation of the file, which a write needs.
-    if (reservation.total_growth.size_bytes != 0 && get_shard_id(inode_id) == shard_id &&
-        space_recall_numbers_.emplace(inode_id, space_recall_count_).second) {
-      ranges.push_back(make_object_range(inode_id));
-    }
-  }
-  const Task on_done = lifetime_.guard_callback([this, ranges] {
-    for (const KeyRange& range : ranges) {
-      space_recall_numbers_.erase(range.begin.inode_id);
-    }
-    if (!ranges.empty()) {
-      session_.context.runtime.post_task(lifetime_.guard_callback(session_.retry_all_operations));
-    }
-  });
-  if (ranges.empty() || session_.upper_cache == nullptr ||
-      !session_.upper_cache->write_back_ranges(ranges, on_done)) {
-    on_done();
-  }
-}
-
-bool RecallHandler::is_recalling_held_space(ShardId shard_id, uint64_t recall_count) const {
-  return std::ranges::any_of(space_recall_numbers_, [&](const auto& entry) {
-    return get_shard_id(entry.first) == shard_id && entry.second <= recall_count;
-  });
-}
-
 bool RecallHandler::is_file_open(InodeId inode_id) const {
   return session_.upper_cache != nullptr && session_.upper_cache->is_file_open(inode_id);
 }

@@ -43,12 +43,6 @@ class RecallHandler {
       : session_(std::move(dependencies)), deferral_timer_(session_.context.runtime) {}
 
   void receive_recall(ShardId shard_id, const proto::Recall& recall);
-  // Makes the upper cache give up the space that it holds on the shard, which repeats its recall.
-  void recall_held_space(ShardId shard_id);
-  [[nodiscard]] uint64_t get_space_recall_count() const { return space_recall_count_; }
-  // Whether one of the first `recall_count` such recalls is incomplete on the shard. The waiting
-  // operations are retried after each.
-  [[nodiscard]] bool is_recalling_held_space(ShardId shard_id, uint64_t recall_count) const;
   // Call it when the result of `should_defer` may have changed.
   void start_ready_recalls();
   // Whether a recall of the object is waiting for the write-back of the upper cache.
@@ -95,9 +89,6 @@ class RecallHandler {
 
   Dependencies session_;
   std::list<PendingRecall> recalls_;  // In order of arrival.
-  // The files that recall_held_space is writing back, with the number of that call.
-  std::map<InodeId, uint64_t> space_recall_numbers_;
-  uint64_t space_recall_count_ = 0;
   ActiveReads active_reads_;
   Timer deferral_timer_;
   Lifetime lifetime_;

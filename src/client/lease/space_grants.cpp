@@ -131,29 +131,19 @@ void SpaceGrants::prepare_space(ShardId shard_id, const Space& cost) {
   }
 }
 
-void SpaceGrants::receive_recall(ShardId shard_id, const proto::SpaceRecall& recall) {
-  if (recall.has_granted_total()) {
-    return_grant(shard_id, decode_space(recall.granted_total()));
-  }
-  const Sequence sequence = pipeline_.get_accepted_sequence();
-  pipeline_.request_flush(sequence);
-  if (!recall.flush_ids().empty()) {
-    proto::ShardRequest request;
-    *request.mutable_space()->mutable_flush_ids() = recall.flush_ids();
-    requester_.send_request(std::move(request), {.shard_id = shard_id, .after_sequence = sequence},
-                            [](const Result<proto::ShardReply>&) {});
-  }
-}
-
 void SpaceGrants::return_grant(ShardId shard_id, const Space& granted_total) {
   Grant& grant = grants_[shard_id];
-  grant.may_top_up = false;
   // A reply that is still in flight may carry more. The operation that waits for it gets to use
   // that part first, and the shard repeats the recall.
   if (grant.request_count == 0) {
     grant.granted_total = get_maximum(grant.granted_total, granted_total);
   }
-  if (const Space unused = get_unused_grant(shard_id); unused != Space{}) {
+  return_space(shard_id, grant.granted_total);
+}
+
+void SpaceGrants::return_space(ShardId shard_id, const Space& limit) {
+  grants_[shard_id].may_top_up = false;
+  if (const Space unused = get_minimum(get_unused_grant(shard_id), limit); unused != Space{}) {
     PROBE("client.space_returned");
     charge_grant(shard_id, unused, pipeline_.begin_bookkeeping(true));
     pipeline_.end_mutation();

@@ -46,7 +46,10 @@ class SpaceGrants {
   SharedOutcome request_space(const ShardCost& cost, const SpaceRequestOptions& options);
   // Starts to obtain `cost` for an operation that is still waiting for leases.
   void prepare_space(ShardId shard_id, const Space& cost);
-  void receive_recall(ShardId shard_id, const proto::SpaceRecall& recall);
+  // Returns the whole unused grant to the shard, which has granted `granted_total`.
+  void return_grant(ShardId shard_id, const Space& granted_total);
+  // Returns up to `limit` of the unused grant with the next epoch, and ends the top-ups.
+  void return_space(ShardId shard_id, const Space& limit);
 
  private:
   struct Grant {
@@ -64,7 +67,6 @@ class SpaceGrants {
   };
 
   void request_top_up(ShardId shard_id);
-  void return_grant(ShardId shard_id, const Space& granted_total);
 
   ShardRequester& requester_;
   EpochPipeline& pipeline_;

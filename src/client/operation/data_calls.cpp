@@ -117,8 +117,26 @@ Result<void> OperationAttempt::reserve_pages(InodeId inode_id, uint64_t offset,
     plan.add_pages(index, state_.space_refusal_count == 0 ? file_bytes : end_offset);
   }
   const ShardCost need = plan.get_needed_space();
-  RETURN_IF_ERROR(wait_for_space({&need, 1}, /*may_block_page_release=*/true));
+  RETURN_IF_ERROR(wait_for_space({&need, 1}));
   session_->cache.add_page_reservation(*inode);
+  plan.update_pages(session_->grants);
+  return {};
+}
+
+Result<void> OperationAttempt::reserve_write(InodeId inode_id,
+                                             const std::optional<ByteRange>& range) {
+  RETURN_IF_ERROR(reserve_pages(inode_id, 0, 0));
+  ASSIGN_OR_RETURN(Inode* const inode, get_regular_file(inode_id));
+  const StoredLengthQuery* lengths = nullptr;
+  if (range && state_.has_space_refusal()) {
+    ASSIGN_OR_RETURN(lengths, wait_for_stored_lengths(
+                                  *inode, {range->begin / kBlockBytes, get_block_count(range->end)},
+                                  /*must_be_exact=*/true));
+  }
+  SpacePlan plan(session_->blocks, *inode, lengths);
+  plan.add_announced_write(range);
+  const ShardCost need = plan.get_needed_space();
+  RETURN_IF_ERROR(wait_for_space({&need, 1}));
   plan.update_pages(session_->grants);
   return {};
 }
@@ -165,7 +183,8 @@ Result<uint64_t> OperationAttempt::get_remaining_reservation(const Inode& inode,
 }
 
 // An extension lengthens the last page of the file.
-Result<void> OperationAttempt::adjust_page_reservation(Inode& inode, uint64_t size_bytes) {
+Result<void> OperationAttempt::adjust_page_reservation(Inode& inode, uint64_t size_bytes,
+                                                       bool is_truncation) {
   const uint64_t file_bytes = inode.status.size_bytes();
   if (size_bytes < file_bytes && size_bytes % kBlockBytes != 0 &&
       (inode.page_reservation || inode.status.reserved_bytes() != 0) &&
@@ -180,7 +199,8 @@ Result<void> OperationAttempt::adjust_page_reservation(Inode& inode, uint64_t si
   SpacePlan plan(session_->blocks, inode);
   plan.add_pages(file_bytes / kBlockBytes, size_bytes);
   const ShardCost need = plan.get_needed_space();
-  if (Result<void> result = wait_for_space({&need, 1}, /*may_block_page_release=*/true); !result) {
+  if (Result<void> result = wait_for_space({&need, 1}, /*may_block_page_release=*/is_truncation);
+      !result) {
     // The overdraft covers a store to that page.
     const proto::OverdraftState state = session_->grants.get_overdraft_state(need.shard_id);
     const bool is_covered = result.error().code == std::errc::no_space_on_device &&
@@ -270,6 +290,9 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   }
   SpacePlan plan(session_->blocks, *inode, lengths);
   plan.add_write({offset, end_offset});
+  if (!options.is_write_back) {
+    plan.consume_announced_space();
+  }
   ShardCost need = plan.get_needed_space();
   need.may_overdraw = options.is_write_back;
   RETURN_IF_ERROR(wait_for_space({&need, 1}, /*may_block_page_release=*/options.is_write_back));

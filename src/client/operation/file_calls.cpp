@@ -60,7 +60,7 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
                      get_remaining_reservation(*inode, {*changes.size_bytes, kMaxFileBytes}));
   }
   if (changes.size_bytes) {
-    RETURN_IF_ERROR(adjust_page_reservation(*inode, *changes.size_bytes));
+    RETURN_IF_ERROR(adjust_page_reservation(*inode, *changes.size_bytes, /*is_truncation=*/true));
   }
   if (is_access_changed) {
     costs[0].space = get_object_cost(access) - get_object_cost(inode->access);

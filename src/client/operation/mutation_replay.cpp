@@ -95,6 +95,11 @@ Result<void> MutationReplay::reserve_pages(InodeId /*inode_id*/, uint64_t /*offs
   return make_unrecorded_error("reserve_pages");
 }
 
+Result<void> MutationReplay::reserve_write(InodeId /*inode_id*/,
+                                           const std::optional<ByteRange>& /*range*/) {
+  return make_unrecorded_error("reserve_write");
+}
+
 Result<CacheCapacity> MutationReplay::prefetch_data(std::span<const DataRange> /*ranges*/) {
   return make_unrecorded_error("prefetch_data");
 }

@@ -40,6 +40,7 @@ class MutationReplay final : public Operation {
   std::optional<InodeView> peek_attributes(InodeId inode_id) override;
   Result<std::string> read_data(InodeId inode_id, uint64_t offset, uint64_t size_bytes) override;
   Result<void> reserve_pages(InodeId inode_id, uint64_t offset, uint64_t size_bytes) override;
+  Result<void> reserve_write(InodeId inode_id, const std::optional<ByteRange>& range) override;
   Result<CacheCapacity> prefetch_data(std::span<const DataRange> ranges) override;
   Result<SpaceUsage> get_space_usage() override;
   Result<InodeView> create_object(InodeId parent_id, std::string_view name,

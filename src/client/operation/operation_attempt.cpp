@@ -282,12 +282,13 @@ Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs,
   if (previous && !previous->is_finished()) {
     return wait_for_retry();
   }
-  // The shard recalls the held space of the session that it refuses, but does not wait for it.
+  // The shard's wait for the held space has a timeout, and ends at a blocking request.
   if (previous && previous->error && !may_block_page_release &&
       session_->grants.has_held_space(missing->shard_id)) {
     state_.space_recall_number =
-        state_.space_recall_number.value_or(session_->recalls.get_space_recall_count());
-    if (session_->recalls.is_recalling_held_space(missing->shard_id, *state_.space_recall_number)) {
+        state_.space_recall_number.value_or(session_->space_recalls.get_recall_count());
+    if (session_->space_recalls.is_releasing_pages(missing->shard_id,
+                                                   *state_.space_recall_number)) {
       PROBE("client.wait_for_held_space");
       return wait_for_retry();
     }
@@ -315,6 +316,9 @@ Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs,
   }
   state_.space_recall_number.reset();
   state_.space_request = session_->grants.request_space(requested, options);
+  if (may_block_page_release) {
+    session_->space_recalls.add_blocking_request(state_.space_request);
+  }
   return wait_for_retry();
 }
 

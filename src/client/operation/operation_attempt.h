@@ -68,6 +68,7 @@ class OperationAttempt final : public Operation {
   Result<std::vector<uint64_t>> list_stored_blocks(InodeId inode_id, uint64_t first_index,
                                                    uint32_t block_count) override;
   Result<void> reserve_pages(InodeId inode_id, uint64_t offset, uint64_t size_bytes) override;
+  Result<void> reserve_write(InodeId inode_id, const std::optional<ByteRange>& range) override;
   Result<CacheCapacity> prefetch_data(std::span<const DataRange> ranges) override;
   Result<SpaceUsage> get_space_usage() override;
   Result<InodeView> create_object(InodeId parent_id, std::string_view name,
@@ -108,7 +109,8 @@ class OperationAttempt final : public Operation {
                               bool may_block_page_release = false);
   // Succeeds once the reserved pages of the file, if any, can still be written back after its size
   // has changed to `size_bytes`.
-  Result<void> adjust_page_reservation(Inode& inode, uint64_t size_bytes);
+  Result<void> adjust_page_reservation(Inode& inode, uint64_t size_bytes,
+                                       bool is_truncation = false);
   // Succeeds once the result has the lengths of `run`. A call may ask for only one run.
   Result<const StoredLengthQuery*> wait_for_stored_lengths(const Inode& inode, const BlockRun& run,
                                                            bool must_be_exact = false);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/operation.h"
 #include "model/file_reservation.h"
 
 namespace epochfs::client {
@@ -9,16 +10,36 @@ namespace epochfs::client {
 SpacePlan::SpacePlan(const BlockCache& blocks, Inode& inode, const StoredLengthQuery* lengths)
     : blocks_(blocks),
       inode_(inode),
-      lengths_(lengths != nullptr && lengths->is_exact(inode) ? lengths : nullptr),
-      total_page_growth_(inode.page_reservation ? inode.page_reservation->total_growth : Growth{}) {
+      lengths_(lengths != nullptr && lengths->is_exact(inode) ? lengths : nullptr) {
+  if (inode.page_reservation) {
+    total_page_growth_ = inode.page_reservation->total_growth;
+    unknown_write_bytes_ = inode.page_reservation->unknown_write_bytes;
+  }
 }
 
 void SpacePlan::add_pages(uint64_t block_index, uint64_t end_offset) {
+  page_run_ = {std::min(page_run_.begin, block_index), std::max(page_run_.end, block_index + 1)};
   const Growth growth = compute_growth(block_index, end_offset);
   const bool is_whole_block =
       end_offset >= std::min(inode_.status.size_bytes(), (block_index + 1) * kBlockBytes);
   if (is_whole_block || growth.size_bytes > get_page_growth(block_index).size_bytes) {
     set_page_growth(block_index, growth);
+  }
+}
+
+void SpacePlan::add_announced_write(const std::optional<ByteRange>& range) {
+  const uint64_t file_bytes = inode_.status.size_bytes();
+  write_run_.emplace();
+  unknown_write_bytes_ = 0;
+  if (!range) {
+    unknown_write_bytes_ = get_block_cost(std::min(file_bytes, kBlockBytes)).bytes *
+                           get_block_count(std::min(file_bytes, kUnknownWriteBytes + kBlockBytes));
+  } else if (const uint64_t end_offset = std::min(range->end, file_bytes);
+             range->begin < end_offset) {
+    write_run_ = {range->begin / kBlockBytes, get_block_count(end_offset)};
+    for (uint64_t index = write_run_->begin; index < write_run_->end; ++index) {
+      add_pages(index, end_offset);
+    }
   }
 }
 
@@ -33,10 +54,18 @@ void SpacePlan::add_write(const ByteRange& range) {
     consumed_bytes_ += consumed_bytes;
     charge_bytes_ += growth.size_bytes - consumed_bytes;
     const Growth pages = get_page_growth(index);
+    // The pages may have been reserved before the stored length of their block was known.
+    const uint64_t max_bytes =
+        pages.size_bytes == 0 ? 0 : compute_growth(index, (index + 1) * kBlockBytes).size_bytes;
+    const uint64_t size_bytes = std::min(pages.size_bytes, max_bytes);
     set_page_growth(index,
-                    {pages.size_bytes - std::min(pages.size_bytes, growth.size_bytes),
+                    {size_bytes - std::min(size_bytes, growth.size_bytes),
                      pages.reserved_bytes - std::min(pages.reserved_bytes, growth.reserved_bytes)});
   }
+}
+
+void SpacePlan::consume_announced_space() {
+  unknown_write_bytes_ -= std::min(unknown_write_bytes_, charge_bytes_);
 }
 
 void SpacePlan::add_removal(const ByteRange& range) {
@@ -74,7 +103,15 @@ void SpacePlan::update_pages(SpaceGrants& grants) const {
       inode_.page_reservation->block_growths[block_index] = growth;
     }
   }
-  inode_.page_reservation->total_growth = total_page_growth_;
+  PageReservation& reservation = *inode_.page_reservation;
+  reservation.total_growth = total_page_growth_;
+  reservation.unknown_write_bytes = unknown_write_bytes_;
+  reservation.write_run = write_run_.value_or(reservation.write_run);
+  reservation.keep_blocks(page_run_);
+  if (removed_range_) {
+    reservation.full_block_count =
+        std::min(reservation.full_block_count, removed_range_->begin / kBlockBytes);
+  }
   grants.set_held_bytes(inode_, get_held_bytes());
 }
 
@@ -119,8 +156,18 @@ void SpacePlan::set_page_growth(uint64_t block_index, const Growth& growth) {
 }
 
 uint64_t SpacePlan::get_held_bytes() const {
-  return total_page_growth_.size_bytes - std::min(total_page_growth_.reserved_bytes,
-                                                  inode_.status.reserved_bytes() - consumed_bytes_);
+  return total_page_growth_.get_uncovered_bytes(inode_.status.reserved_bytes() - consumed_bytes_) +
+         unknown_write_bytes_;
+}
+
+bool is_fully_stored(const BlockCache& blocks, Inode& inode) {
+  uint64_t& block_count = inode.page_reservation->full_block_count;
+  const uint64_t file_bytes = inode.status.size_bytes();
+  while (block_count < file_bytes / kBlockBytes &&
+         blocks.get_stored_length(inode, block_count) == kBlockBytes) {
+    ++block_count;
+  }
+  return (block_count * kBlockBytes) + blocks.get_stored_length(inode, block_count) >= file_bytes;
 }
 
 void limit_reservation(Inode& inode, uint64_t limit_bytes) {

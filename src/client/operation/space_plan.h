@@ -24,8 +24,13 @@ class SpacePlan {
 
   // Reserves for writing back the pages of a block up to `end_offset`. Later ones stay reserved.
   void add_pages(uint64_t block_index, uint64_t end_offset);
+  // See Operation::reserve_write.
+  void add_announced_write(const std::optional<ByteRange>& range);
   // `range` is not empty.
   void add_write(const ByteRange& range);
+  // Follows add_write, unless that is a write-back. Pays its charge from the space that is held for
+  // an announced write without a range.
+  void consume_announced_space();
   // The data of `range` is removed, and with it the reservations. It is a run of whole blocks, or
   // ends at kMaxFileBytes. This never needs space.
   void add_removal(const ByteRange& range);
@@ -58,8 +63,14 @@ class SpacePlan {
   uint64_t consumed_bytes_ = 0;  // Of the file's reservation.
   std::optional<ByteRange> removed_range_;
   Growth total_page_growth_;
+  uint64_t unknown_write_bytes_ = 0;
+  std::optional<BlockRun> write_run_;
+  BlockRun page_run_{UINT64_MAX, 0};  // The blocks of add_pages.
   std::vector<std::pair<uint64_t, Growth>> page_changes_;
 };
+
+// Whether `blocks` shows that every byte of a file with reserved pages is stored.
+[[nodiscard]] bool is_fully_stored(const BlockCache& blocks, Inode& inode);
 
 // Releases the file's reservation above `limit_bytes`, except what its reserved pages need. Must be
 // part of a mutation of the file's data.

@@ -6,7 +6,7 @@
 // the kernel's size is current, and both then stay until the call has returned.
 //
 // A truncation, chown or getxattr sends the same request. The daemon identifies the call only if
-// it would have to wait.
+// it would have to wait, or if the file may have holes.
 
 #include <sys/syscall.h>
 
@@ -33,11 +33,18 @@ Result<bool> Coherence::announce_write(Request& request, client::Operation& oper
   }
   // notify_change repeats the GETXATTR before it sends the REMOVEXATTR.
   if (const auto state = append_states_.find(inode_id);
-      state != append_states_.end() && state->second.is_refusal_pending &&
+      state != append_states_.end() && state->second.refusal_code != std::errc{} &&
       state->second.refused_thread_id == request.thread_id) {
     return false;
   }
-  RETURN_IF_ERROR(write_back_overwritten_pages(request, operation, inode_id));
+  RETURN_IF_ERROR(find_write_range(request, inode_id));
+  ASSIGN_OR_RETURN(const bool is_accepted, admit_announcement(request, operation, inode_id));
+  return is_accepted ? reserve_announced_write(request, operation, inode_id) : false;
+}
+
+Result<bool> Coherence::admit_announcement(Request& request, client::Operation& operation,
+                                           InodeId inode_id) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
   if (!request.data_change && is_ready_for_write(operation, inode_id)) {
     record_announcement(request, inode_id, inode->reported.size_bytes);
     return true;
@@ -53,46 +60,6 @@ Result<bool> Coherence::announce_write(Request& request, client::Operation& oper
   RETURN_IF_ERROR(confirm_size(request, operation, inode_id));
   record_announcement(request, inode_id, inode->reported.size_bytes);
   return true;
-}
-
-// A write that covers a hole can fail with ENOSPC after its copy, and the write-back of a dirty
-// page would still apply its data. So the pages of its range are written back and dropped first.
-Result<void> Coherence::write_back_overwritten_pages(Request& request, client::Operation& operation,
-                                                     InodeId inode_id) {
-  const std::optional<client::InodeView> view = operation.peek_attributes(inode_id);
-  const auto covers_hole = [&](const ByteRange& range) {
-    return find_hole_offset(*view->status, range.begin).value_or(UINT64_MAX) <
-           std::min(range.end, view->get_size_bytes());
-  };
-  if (request.is_classified || !view || !reserved_ids_.contains(inode_id) ||
-      !may_have_pages(inode_id) || !covers_hole(kAllPages)) {
-    return {};
-  }
-  const std::string call_text = read_call_text(request.thread_id);
-  if (call_text == kRunningCallText) {
-    runtime_.start_timer(kSleepPollInterval, lifetime_.guard_callback(make_resume_task(request)));
-    return tl::unexpected(Error{kPostponed});
-  }
-  request.is_classified = true;
-  const std::optional<CallRegisters> call = parse_call_registers(call_text);
-  if (!call || (call->number != SYS_write && call->number != SYS_pwrite64)) {
-    return {};
-  }
-  const std::optional<uint64_t> offset =
-      call->number == SYS_pwrite64
-          ? call->arguments[3]
-          : read_descriptor_field(request.thread_id, call->arguments[0], "pos:");
-  const uint64_t size_bytes = call->arguments[2];
-  // A dirty page has reserved the space for a write within it.
-  if (!offset || (*offset % options_.page_bytes) + size_bytes <= options_.page_bytes) {
-    return {};
-  }
-  const ByteRange range{*offset, *offset + size_bytes};
-  if (!covers_hole(range)) {
-    return {};
-  }
-  drop_pages(inode_id, range, make_resume_task(request));
-  return tl::unexpected(Error{kPostponed});
 }
 
 bool Coherence::is_ready_for_write(client::Operation& operation, InodeId inode_id) {
@@ -113,19 +80,23 @@ bool Coherence::is_ready_for_write(client::Operation& operation, InodeId inode_i
 Result<void> Coherence::classify_announcement(Request& request, InodeId inode_id) {
   if (!request.data_change) {
     ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
-    request.data_change = call.data_change;
-    // Only a write sends this request from io_submit, although it is unknown whether it appends.
-    if (call.data_change == DataChange::kAtOffset || call.data_change == DataChange::kAppend ||
-        parse_call_registers(call.registers).value_or(CallRegisters{}).number == SYS_io_submit) {
-      record_lock_holder(request, inode_id);
-    } else if (call.data_change == DataChange::kUnknown) {
-      request.file_id = inode_id;
-      if (request.is_held) {
-        track_request(request);
-      }
-    }
+    record_announcing_call(request, inode_id, call);
   }
   return {};
+}
+
+void Coherence::record_announcing_call(Request& request, InodeId inode_id, const SystemCall& call) {
+  request.data_change = call.data_change;
+  // Only a write sends this request from io_submit, although it is unknown whether it appends.
+  if (call.data_change == DataChange::kAtOffset || call.data_change == DataChange::kAppend ||
+      parse_call_registers(call.registers).value_or(CallRegisters{}).number == SYS_io_submit) {
+    record_lock_holder(request, inode_id);
+  } else if (call.data_change == DataChange::kUnknown) {
+    request.file_id = inode_id;
+    if (request.is_held) {
+      track_request(request);
+    }
+  }
 }
 
 Result<bool> Coherence::prepare_announced_write(Request& request, client::Operation& operation,
@@ -184,9 +155,7 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
   }
   if (request.may_be_misplaced && is_append && may_have_readers) {
     PROBE("fuse.append_refused");
-    state.refused_thread_id = request.thread_id;
-    state.is_refusal_pending = true;
-    record_reply(request, 0, inode_id);
+    refuse_announced_write(request, inode_id, std::errc::interrupted);
     return false;
   }
   if (request.may_be_misplaced) {
@@ -249,10 +218,18 @@ void Coherence::require_current_offset(Request& request, InodeId inode_id) {
 }
 
 // The kernel ignores an error of the GETXATTR, but not that of the REMOVEXATTR.
-bool Coherence::take_refusal(InodeId inode_id, pid_t thread_id) {
+void Coherence::refuse_announced_write(const Request& request, InodeId inode_id, std::errc code) {
+  AppendState& state = append_states_[inode_id];
+  state.refused_thread_id = request.thread_id;
+  state.refusal_code = code;
+  record_reply(request, 0, inode_id);
+}
+
+std::errc Coherence::take_refusal(InodeId inode_id, pid_t thread_id) {
   const auto state = append_states_.find(inode_id);
-  return state != append_states_.end() && state->second.refused_thread_id == thread_id &&
-         std::exchange(state->second.is_refusal_pending, false);
+  return state != append_states_.end() && state->second.refused_thread_id == thread_id
+             ? std::exchange(state->second.refusal_code, {})
+             : std::errc{};
 }
 
 // The call may change the cached data from `size_bytes` on without a request.
@@ -281,7 +258,7 @@ void Coherence::record_announcement(const Request& request, InodeId inode_id, ui
   if (const auto state = append_states_.find(inode_id);
       state != append_states_.end() && state->second.refused_thread_id == request.thread_id) {
     state->second.refused_thread_id = 0;
-    state->second.is_refusal_pending = false;
+    state->second.refusal_code = {};
   }
   if (const auto fills = recent_fills_.find(inode_id); fills != recent_fills_.end()) {
     fills->second.precede_write |= fills->second.thread_id == request.thread_id;

@@ -89,6 +89,9 @@ void ShardLedger::handle_space_request(SessionId session_id, const proto::SpaceR
                                          get_speculative_space(waiter))) {
     waiter.exchange_number = pool_.request_exchange();
   }
+  if (!accounts_.get_free_space().covers(get_required_space(waiter))) {
+    reclaimer_.skip_grant(session_id);
+  }
   waiters_.push_back(std::move(waiter));
   update_waiters();
 }

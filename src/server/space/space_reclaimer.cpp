@@ -35,6 +35,12 @@ void SpaceReclaimer::add_request(const proto::ReclaimRequest& request, PeerRespo
   send_recalls();
 }
 
+void SpaceReclaimer::skip_grant(SessionId session_id) {
+  for (Request& request : requests_) {
+    request.recalled_totals.erase(session_id);
+  }
+}
+
 void SpaceReclaimer::serve_requests() {
   for (auto request = requests_.begin(); request != requests_.end();) {
     if (!request->exchange_number) {

@@ -33,6 +33,8 @@ class SpaceReclaimer {
   // The grants of `waiting_session_ids` are not idle, and are not recalled.
   void add_request(const proto::ReclaimRequest& request, PeerResponder responder,
                    const std::set<SessionId>& waiting_session_ids);
+  // Reports that the session now waits for space. It cannot return what its waiting calls hold.
+  void skip_grant(SessionId session_id);
   // Must be called after each change to the accounts and each exchange with the pool.
   void serve_requests();
   // Reports that the shard has applied what the session had accepted when it received `flush_id`.

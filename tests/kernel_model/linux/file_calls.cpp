@@ -1,7 +1,6 @@
 #include "kernel_model/linux/file_calls.h"
 
 #include <fcntl.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -61,13 +60,11 @@ Result<FuseReply> request_capabilities(Inode& inode) {
   return reply;
 }
 
-std::string make_write_registers() { return fmt::format("{} 0 0 0 0 0", SYS_pwrite64); }
-
 // file_remove_privs. Returns whether its GETXATTR was withdrawn.
-Result<bool> remove_privileges(const File& file) {
+Result<bool> remove_privileges(const File& file, const std::string& registers) {
   Inode& inode = file.get_inode();
   Thread& thread = inode.machine.scheduler.get_current_thread();
-  const std::string previous_call = std::exchange(thread.system_call, make_write_registers());
+  const std::string previous_call = std::exchange(thread.system_call, registers);
   Result<FuseReply> reply = request_capabilities(inode);
   const bool calls_notify_change = reply.has_value();
   if (calls_notify_change) {
@@ -371,12 +368,14 @@ Result<void> write_file(const File& file, uint64_t offset, std::string_view data
     result = write_directly(file, offset, data);
     written_bytes = result ? data.size() : 0;
   } else {
-    ASSIGN_OR_RETURN(const bool is_unannounced, remove_privileges(file));
-    inode.has_unannounced_write = is_unannounced;
     Thread& thread = inode.machine.scheduler.get_current_thread();
+    const std::string registers =
+        fmt::format("{} 0 0 {:x} {:x} 0", thread.write_call_number, data.size(), offset);
+    ASSIGN_OR_RETURN(const bool is_unannounced, remove_privileges(file, registers));
+    inode.has_unannounced_write = is_unannounced;
     const std::string previous_call = thread.system_call;
     if (is_unannounced) {
-      thread.system_call = make_write_registers();
+      thread.system_call = registers;
     }
     clear_gap(inode, inode.get_size_bytes(), offset, is_unannounced && thread.is_hidden);
     thread.system_call = previous_call;

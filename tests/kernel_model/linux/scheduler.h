@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 #include <sys/types.h>
 
 #include <cstdint>
@@ -39,12 +40,13 @@ struct Thread {
   // What /proc shows.
   bool has_visible_stack = true;
   std::multiset<uint64_t> open_inode_ids;
-  std::string system_call;              // In the format of /proc/PID/syscall.
-  int descriptor_flags = 0;             // Of the first argument of that call.
-  std::set<std::string> paths;          // The arguments of that call whose walk has begun.
-  bool is_in_path_walk = false;         // Its stack has a frame of link_path_walk.
-  bool is_checking_permission = false;  // Its stack has a frame of fuse_permission.
-  bool is_invalidating_pages = false;   // It is in the invalidate_inode_pages2 of a statx.
+  std::string system_call;               // In the format of /proc/PID/syscall.
+  int write_call_number = SYS_pwrite64;  // The system call of its cached writes.
+  int descriptor_flags = 0;              // Of the first argument of that call.
+  std::set<std::string> paths;           // The arguments of that call whose walk has begun.
+  bool is_in_path_walk = false;          // Its stack has a frame of link_path_walk.
+  bool is_checking_permission = false;   // Its stack has a frame of fuse_permission.
+  bool is_invalidating_pages = false;    // It is in the invalidate_inode_pages2 of a statx.
 
   // Owned by Scheduler.
   bool is_runnable = false;

@@ -1,0 +1,127 @@
+// The release of the space that cached pages hold.
+//
+// The client keeps its lease, so a release postpones no request and waits for no resize. Like the
+// kernel's own eviction, it only writes back and drops pages. Any request can wait for the released
+// space, so a release skips each page that a held request may have locked.
+
+#include <algorithm>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+#include "fuse/coherence/page_ranges.h"
+
+namespace epochfs::fuse {
+
+void Coherence::release_page_space(InodeId inode_id, const std::vector<ByteRange>& ranges,
+                                   const std::function<void(const client::KeptPages&)>& on_done) {
+  space_releases_.push_back({inode_id, ranges, on_done});
+  post_task([this] { review_space_releases(); });
+}
+
+void Coherence::review_space_releases() {
+  auto release = space_releases_.begin();
+  for (size_t running_count = 0;
+       release != space_releases_.end() && running_count < kMaxParallelPageJobCount;) {
+    if (!advance_space_release(*release)) {
+      ++running_count;
+      ++release;
+      schedule_poll();
+      continue;
+    }
+    release->kept.has_write = has_resize(release->file_id) || has_held_lock(release->file_id);
+    release->on_done(release->kept);
+    release = space_releases_.erase(release);
+  }
+}
+
+// Returns whether `release` is complete.
+bool Coherence::advance_space_release(SpaceRelease& release) {
+  using Phase = SpaceRelease::Phase;
+  const InodeId file_id = release.file_id;
+  // A polled truncation or write-back can depend on a fill, which can wait for this release.
+  if (!reserved_ids_.contains(file_id) ||
+      std::ranges::any_of(polled_requests_, [=](const RequestPointer& request) {
+        return request->file_id == file_id && request->delays_write_back();
+      })) {
+    PROBE("fuse.space_release_cancelled");
+    release.kept.ranges = {kAllPages};
+    return true;
+  }
+  if (release.phase <= Phase::kPages &&
+      (skip_locked_pages(release) || release.phase == Phase::kQueued)) {
+    record_notification(file_id);
+    kernel_.invalidate_pages(file_id, release.ranges, /*may_be_dirty=*/false,
+                             find_threads({make_object_range(file_id)}, /*is_held_only=*/true),
+                             [this, file_id, on_done = start_phase(release, Phase::kPages)] {
+                               record_notification(file_id);
+                               on_done();
+                             });
+  }
+  if (release.phase == Phase::kPages && *release.is_phase_complete) {
+    watch_locked_resize(file_id);
+    kernel_.pass_inode_lock(file_id, start_phase(release, Phase::kLock));  // See pass_inode_locks.
+    release.probe_time = runtime_.get_time() + kProbeInterval;
+  }
+  if (release.phase == Phase::kLock) {
+    if (*release.is_phase_complete || has_held_lock(file_id)) {
+      kernel_.invalidate_pages(file_id, {}, /*may_be_dirty=*/true, {},
+                               start_phase(release, Phase::kWriteBacks));
+    } else if (runtime_.get_time() >= release.probe_time) {
+      PROBE("fuse.space_release_probed");
+      release.probe_time = runtime_.get_time() + kProbeInterval;
+      probe_lock_holder(file_id,
+                        [is_complete = release.is_phase_complete] { *is_complete = true; });
+    }
+  }
+  if (release.phase != Phase::kWriteBacks || !*release.is_phase_complete) {
+    return false;
+  }
+  release.last_write_back_sequence = std::min(release.last_write_back_sequence, last_sequence_);
+  return !has_held_request(file_id, [&](const Request& request) {
+    return request.kind == RequestKind::kWriteBack &&
+           request.arrival_sequence <= release.last_write_back_sequence;
+  });
+}
+
+// Returns the task that completes `phase`. The tasks of earlier calls no longer affect `release`.
+Task Coherence::start_phase(SpaceRelease& release, SpaceRelease::Phase phase) {
+  release.phase = phase;
+  release.is_phase_complete = std::make_shared<bool>(false);
+  return [this, is_complete = release.is_phase_complete] {
+    *is_complete = true;
+    review_space_releases();
+  };
+}
+
+// Returns whether it has removed a page from `release.ranges`. The pages of a held fill have no
+// data, and are reserved again before its reply. The last page of a WRITE may be dirty instead.
+bool Coherence::skip_locked_pages(SpaceRelease& release) {
+  const Activity* activity = find_activity(release.file_id);
+  if (activity == nullptr) {
+    return false;
+  }
+  bool has_skipped = false;
+  for (const RequestPointer& request : activity->held_requests) {
+    const bool is_fill = request->kind == RequestKind::kPageFill;
+    if (!is_fill && request->kind != RequestKind::kCachedWrite) {
+      continue;
+    }
+    const std::optional<ByteRange> pages =
+        is_fill ? align_range(request->range, options_.page_bytes) : find_locked_page(*request);
+    if (pages && overlaps_any(release.ranges, *pages)) {
+      PROBE("fuse.space_release_skips_page");
+      has_skipped = true;
+      subtract_range(release.ranges, *pages);
+      if (!is_fill) {
+        release.kept.ranges.push_back(*pages);
+      }
+    }
+  }
+  return has_skipped;
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,117 @@
+// The space of a cached write.
+//
+// The kernel copies the data into its pages before it sends the WRITE. Mappings can store to those
+// pages, and the write-back of a dirty one applies the data even if the WRITE fails. So the
+// announcement reserves them like a fill, and fails the call if it cannot. No store or write-back
+// reaches a page beyond the kernel's size, so the WRITE itself obtains the space of an extension.
+
+#include <sys/syscall.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+#include "fuse/process/call_registers.h"
+#include "fuse/process/thread_status.h"
+#include "fuse/process/write_calls.h"
+
+namespace epochfs::fuse {
+namespace {
+
+bool lacks_space(const Result<void>& result) {
+  return !result && result.error().code == std::errc::no_space_on_device;
+}
+
+}  // namespace
+
+// Sets `request.writing_call` and `request.write_range` if the call may write into a hole.
+Result<void> Coherence::find_write_range(Request& request, InodeId inode_id) {
+  if (request.is_classified || inodes_.find_inode(inode_id)->mappable_count == 0 ||
+      !client_->may_have_holes(inode_id)) {
+    return {};
+  }
+  const SystemCall call = kernel_.read_system_call(request.thread_id);
+  if (call.kind == SystemCallKind::kRunning) {
+    runtime_.start_timer(kSleepPollInterval, lifetime_.guard_callback(make_resume_task(request)));
+    return tl::unexpected(Error{kPostponed});
+  }
+  request.is_classified = true;
+  const CallRegisters registers = parse_call_registers(call.registers).value_or(CallRegisters{});
+  if ((call.data_change != DataChange::kAtOffset || registers.number == SYS_fallocate) &&
+      parse_write_position(call.registers, /*has_append_flag=*/false) !=
+          WritePosition::kAsynchronous) {
+    return {};
+  }
+  request.writing_call = std::make_shared<SystemCall>(call);
+  const auto read_range = std::bind_front(read_write_range, request.thread_id, registers);
+  if (!is_vectored_write(registers)) {
+    request.write_range = read_range();
+    return {};
+  }
+  const auto range = std::make_shared<std::optional<ByteRange>>();
+  kernel_.run_inspection([=] { *range = read_range(); },
+                         [&request, range, resume = make_resume_task(request)] {
+                           request.write_range = *range;
+                           resume();
+                         });
+  return tl::unexpected(Error{kPostponed});
+}
+
+// Follows record_announcement in the same attempt. Returns false if the call must fail.
+Result<bool> Coherence::reserve_announced_write(Request& request, client::Operation& operation,
+                                                InodeId inode_id) {
+  if (!request.writing_call || !reserved_ids_.contains(inode_id) ||
+      !client_->may_have_holes(inode_id)) {
+    return true;
+  }
+  Result<void> result = operation.reserve_write(inode_id, request.write_range);
+  if (lacks_space(result) && !request.write_range) {
+    if (client_->get_overdraft_state(inode_id) != proto::OVERDRAFT_EXHAUSTED) {
+      result = admit_unreserved_write(request, inode_id);
+    } else {
+      request.write_range = {0, inodes_.find_inode(inode_id)->reported.size_bytes};
+      result = operation.reserve_write(inode_id, request.write_range);
+    }
+  }
+  const bool is_waiting =
+      !result && (result.error().code == client::kWouldBlock || result.error().code == kPostponed);
+  if (!is_waiting && !lacks_space(result)) {
+    return true;  // The WRITE reports any other error.
+  }
+  end_announced_write(inode_id);  // No drain may wait for space.
+  if (is_waiting) {
+    PROBE("fuse.announcement_waits_for_space");
+    record_announcing_call(request, inode_id, *request.writing_call);
+    return tl::unexpected(std::move(result.error()));
+  }
+  PROBE("fuse.announced_write_lacks_space");
+  refuse_announced_write(request, inode_id, std::errc::no_space_on_device);
+  return false;
+}
+
+// Admits a write without space, whose unknown range may need none. Its pages are clean during the
+// copy, and the overdraft covers the stores to them, because one file at a time has such pages.
+Result<void> Coherence::admit_unreserved_write(Request& request, InodeId inode_id) {
+  if (unreserved_write_.first != 0 && unreserved_write_.first != inode_id) {
+    return poll_request(request);
+  }
+  if (!std::exchange(request.has_dropped_pages, true)) {
+    drop_pages(inode_id, kAllPages, make_resume_task(request));
+    return tl::unexpected(Error{kPostponed});
+  }
+  PROBE("fuse.unreserved_write_admitted");
+  unreserved_write_ = {inode_id, request.arrival_sequence};
+  kernel_.pass_inode_lock(inode_id, [this, write = unreserved_write_] {
+    drop_pages(write.first, kAllPages, [this, write] {
+      if (unreserved_write_ == write) {
+        unreserved_write_ = {};
+      }
+    });
+  });
+  return {};
+}
+
+}  // namespace epochfs::fuse

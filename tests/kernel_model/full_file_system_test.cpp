@@ -1,0 +1,254 @@
+// Cached writes and stores to holes while the file system is full, or cached pages hold its space.
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <deque>
+#include <string>
+
+#include "base/probe.h"
+#include "client/client_fixture.h"
+#include "kernel_model/linux/file_calls.h"
+#include "kernel_model/simulated_mount.h"
+#include "model/limits.h"
+
+namespace epochfs::kernel_model {
+namespace {
+
+constexpr uint64_t kCapacityBlockCount = 64;
+constexpr uint64_t kHeldBlockCount = kCapacityBlockCount - 4;
+
+// The parameter is the kernel version.
+class FullFileSystem : public testing::TestWithParam<int> {
+ protected:
+  void TearDown() override {
+    run_thread([&] {
+      std::ranges::for_each(files_, unmap_file);
+      files_.clear();
+    });
+    EXPECT_THAT(mount_.check_losses(/*may_end_session=*/false), Succeeds());
+    ASSERT_TRUE(cluster_.get_world().run_until(
+        [&] {
+          mount_.drop_dentries();
+          return !machine_.scheduler.has_threads() && !machine_.connection.has_requests();
+        },
+        600s));
+  }
+
+  void start_thread(const Task& body) {
+    ++thread_count_;
+    machine_.scheduler.start_thread("program", [this, body] {
+      body();
+      --thread_count_;
+    });
+  }
+
+  void run_thread(const Task& body = [] {}) {
+    start_thread(body);
+    ASSERT_TRUE(cluster_.get_world().run_until([&] { return thread_count_ == 0; }, 600s));
+  }
+
+  // Returns a mapped file with `content` at `offset`. The rest of its `size_bytes` is not stored.
+  File& add_sparse_file(uint64_t size_bytes, uint64_t offset = 0, const std::string& content = {}) {
+    const std::string path = get_path(files_.size());
+    EXPECT_THAT(remote_.create_file(path), Succeeds());
+    EXPECT_THAT(remote_.write_file(path, offset, content), Succeeds());
+    EXPECT_THAT(remote_.set_attributes(path, {.size_bytes = size_bytes}), Succeeds());
+    run_thread([&] {
+      ASSERT_OK(map_file(files_.emplace_back(open_file(machine_, path.substr(1), O_RDWR).value())));
+    });
+    return files_.back();
+  }
+
+  static std::string get_path(size_t file_index) { return fmt::format("/d/{}", file_index); }
+
+  void fill_file_system() {
+    ASSERT_OK(remote_.create_file("/d/filler"));
+    uint64_t size_bytes = 0;
+    for (uint64_t step_bytes = 2 * kMiB; step_bytes >= 256; step_bytes /= 2) {
+      const std::string data(step_bytes, 'f');
+      size_bytes += remote_.write_file("/d/filler", size_bytes, data) ? step_bytes : 0;
+    }
+  }
+
+  // Returns a file whose cached holes hold all but three blocks of the capacity.
+  File& hold_space() {
+    File& file = add_sparse_file(4 * kCapacityBlockCount * kBlockBytes);
+    run_thread([&] {
+      for (uint64_t index = 0; index < kHeldBlockCount; ++index) {
+        ASSERT_OK(read_file(file, index * kBlockBytes, 1));
+      }
+    });
+    return file;
+  }
+
+  // Returns false for SIGBUS.
+  bool store_byte(const File& file, uint64_t offset) {
+    machine_.scheduler.get_current_thread().system_call = "-1 1 1";  // A page fault.
+    const Result<PagePointer> page = access_mapping(file, offset / kPageBytes, /*is_store=*/true);
+    if (page) {
+      (*page)->data[offset % kPageBytes] = 's';
+    }
+    return page.has_value();
+  }
+
+  // Each file gets a refused write of 1 MiB, and a store to each block of it as soon as that write
+  // has changed the pages or returned.
+  void check_stores_to_refused_writes(int call_number) {
+    constexpr size_t kFileCount = 12;  // The stores exceed the overdraft and the session's credit.
+    while (files_.size() < kFileCount) {
+      add_sparse_file(kMiB);
+    }
+    fill_file_system();
+    int64_t store_count = 0;
+    std::deque<bool> return_flags;
+    for (const File& file : files_) {
+      bool* has_returned = &return_flags.emplace_back(false);
+      start_thread([=, this, &file] {
+        machine_.scheduler.get_current_thread().write_call_number = call_number;
+        EXPECT_THAT(write_file(file, 0, std::string(kMiB, 'w')),
+                    FailsWith(std::errc::no_space_on_device));
+        *has_returned = true;
+      });
+      start_thread([=, this, &file, &store_count] {
+        machine_.scheduler.wait_until(
+            "copy", [&] { return *has_returned || !file.get_inode().pages.empty(); });
+        for (uint64_t offset = kBlockBytes - 1; offset < kMiB; offset += kBlockBytes) {
+          store_count += store_byte(file, offset) ? 1 : 0;
+        }
+        EXPECT_THAT(sync_file(file), Succeeds());
+      });
+    }
+    run_thread();
+    for (size_t index = 0; index < kFileCount; ++index) {
+      store_count -= std::ranges::count(remote_.read_file(get_path(index)).value(), 's');
+    }
+    EXPECT_EQ(store_count, 0);
+  }
+
+  // The page at `page_offset` is the only stored one, and is dirty during a write of the file.
+  void check_refused_overwrite(int call_number, uint64_t page_offset) {
+    const uint64_t size_bytes = page_offset + kBlockBytes;
+    const File& file = add_sparse_file(size_bytes, page_offset, std::string(kPageBytes, 'o'));
+    fill_file_system();
+    std::string expected = remote_.read_file(get_path(0)).value();
+    expected[page_offset] = 's';
+    run_thread([&] {
+      machine_.scheduler.get_current_thread().write_call_number = call_number;
+      ASSERT_TRUE(store_byte(file, page_offset));
+      EXPECT_THAT(write_file(file, 0, std::string(size_bytes, 'w')),
+                  FailsWith(std::errc::no_space_on_device));
+      ASSERT_OK(sync_file(file));
+    });
+    EXPECT_TRUE(remote_.read_file(get_path(0)) == expected);
+  }
+
+  SimulatedCluster cluster_{{.server_count = 1,
+                             .shard_count = 1,
+                             .edge_count = 0,
+                             .capacity_bytes = kCapacityBlockCount * kBlockBytes,
+                             .wan_link = {.latency = 100us}}};
+  TestClient& remote_ = add_writer(cluster_, "/d");
+  History history_;
+  SimulatedMount mount_{
+      cluster_, 0, {.kernel_version = GetParam(), .reclaim_interval = 100s}, history_};
+  Machine& machine_ = mount_.get_machine();
+  std::deque<File> files_;
+  uint64_t thread_count_ = 0;
+};
+
+TEST_P(FullFileSystem, NoStoreBesideARefusedWriteIsLost) {
+  check_stores_to_refused_writes(SYS_pwrite64);
+}
+
+TEST_P(FullFileSystem, NoStoreBesideARefusedAsynchronousWriteIsLost) {
+  check_stores_to_refused_writes(SYS_io_uring_enter);
+}
+
+// After a failed WRITE, its pages stay mapped until the daemon has dropped them.
+TEST_P(FullFileSystem, ARefusedWriteLeavesNoPageForALaterStore) {
+  const File& file = add_sparse_file(kMiB);
+  fill_file_system();
+  run_thread([&] {
+    EXPECT_THAT(write_file(file, 0, std::string(kMiB, 'w')),
+                FailsWith(std::errc::no_space_on_device));
+    EXPECT_EQ(file.get_inode().pages.size(), 0);
+    EXPECT_FALSE(store_byte(file, 0));
+  });
+}
+
+TEST_P(FullFileSystem, AWriteThatIsRefusedForTheTailOfABlockChangesNoDirtyPage) {
+  check_refused_overwrite(SYS_pwrite64, /*page_offset=*/0);
+}
+
+TEST_P(FullFileSystem, ASplicedWriteThatIsRefusedForAHoleChangesNoDirtyPage) {
+  check_refused_overwrite(SYS_splice, /*page_offset=*/kBlockBytes);
+}
+
+TEST_P(FullFileSystem, AnOverwriteInASparseFileNeedsNoSpace) {
+  const File& file = add_sparse_file(kMiB, 0, std::string(kBlockBytes, 'o'));
+  fill_file_system();
+  for (const int call_number : {SYS_pwrite64, SYS_io_uring_enter}) {
+    const std::string data = make_content(kBlockBytes, call_number);
+    run_thread([&] {
+      machine_.scheduler.get_current_thread().write_call_number = call_number;
+      ASSERT_OK(write_file(file, 0, data));
+    });
+    EXPECT_TRUE(remote_.read_file(get_path(0)).value().starts_with(data));
+  }
+}
+
+TEST_P(FullFileSystem, AWriteGetsTheSpaceOfItsFilesPagesWithoutAProbe) {
+  const File& file = hold_space();
+  const uint64_t probe_count = get_probe_counter("fuse.lock_holder_probed");
+  run_thread([&] {
+    // The partial last page stays locked while the WRITE waits.
+    ASSERT_OK(write_file(file, file.get_inode().get_size_bytes(), std::string(kMiB - 1, 'w')));
+  });
+  EXPECT_EQ(get_probe_counter("fuse.lock_holder_probed"), probe_count);
+}
+
+TEST_P(FullFileSystem, AStoreBesideAWaitingWriteGetsTheSpaceOfCachedHoles) {
+  const File& file = hold_space();
+  start_thread([&] {
+    ASSERT_OK(
+        write_file(file, file.get_inode().get_size_bytes(), std::string(3 * kBlockBytes, 'w')));
+    ASSERT_OK(write_file(file, file.get_inode().get_size_bytes() + 1, std::string(kMiB, 'w')));
+  });
+  run_thread([&] {
+    for (uint64_t index = kHeldBlockCount; index < kHeldBlockCount + 16; ++index) {
+      machine_.scheduler.sleep_for(2ms);
+      EXPECT_TRUE(store_byte(file, ((index + 1) * kBlockBytes) - 1));
+    }
+  });
+}
+
+TEST_P(FullFileSystem, AMountThatWaitsForSpaceReleasesItsCachedHolesForAnother) {
+  const File& file = hold_space();
+  start_thread([&] {
+    machine_.scheduler.get_current_thread().scheduling_delay = 300ms;  // The release waits for it.
+    ASSERT_OK(read_file(file, kHeldBlockCount * kBlockBytes, 1));
+  });
+  cluster_.run_for(350ms);
+  bool is_written = false;
+  start_thread([&] {
+    while (!is_written) {  // The mount always has a request at the shard.
+      mount_.get_client().get_client().run_operation([&](client::Operation& operation) {
+        std::ignore = operation.allocate_range(file.get_inode().id, 0, kGiB, {.keeps_size = true});
+      });
+      machine_.scheduler.sleep_for(500us);
+    }
+  });
+  cluster_.run_for(1ms);
+  EXPECT_THAT(remote_.create_file("/d/remote", std::string(kMiB, 'r')), Succeeds());
+  is_written = true;
+  cluster_.run_for(30s);
+}
+
+INSTANTIATE_TEST_SUITE_P(KernelVersion, FullFileSystem,
+                         testing::Values(kOldestVersion, kPruneVersion));
+
+}  // namespace
+}  // namespace epochfs::kernel_model
