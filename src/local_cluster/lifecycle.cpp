@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <vector>
 
@@ -40,6 +41,13 @@ std::vector<net::NodeCredentialFile> list_credential_files(const LocalCluster& c
 
 Result<LocalCluster> start_existing_cluster(const ClusterLayout& layout) {
   ASSIGN_OR_RETURN(LocalCluster cluster, load_local_cluster(layout));
+  if (geteuid() != 0 &&
+      std::ranges::count(cluster.nodes, proto::ROLE_CLIENT, &LocalNode::role) != 0) {
+    return make_error(std::errc::operation_not_permitted,
+                      "a mount needs root, but this process has user_id={}. Use sudo, or create "
+                      "the cluster with --mounts=0",
+                      geteuid());
+  }
   RETURN_IF_ERROR(net::issue_missing_credentials(layout.get_authority_directory(),
                                                  list_credential_files(cluster)));
   fs::create_directories(layout.get_links_path().parent_path());

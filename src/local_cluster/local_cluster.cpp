@@ -128,7 +128,6 @@ void adopt_newest_stored_map(LocalCluster& cluster) {
 
 void add_mounts(LocalCluster& cluster, const Settings& settings) {
   const proto::ClusterMap& map = cluster.cluster_map;
-  const bool is_root = geteuid() == 0;
   for (size_t index = 0; index < settings.mount_count; ++index) {
     const std::string site_name =
         map.sites().empty() ? "" : map.sites(index % map.sites_size()).name();
@@ -139,9 +138,7 @@ void add_mounts(LocalCluster& cluster, const Settings& settings) {
     for (const std::string& address : map.server_addresses()) {
       append_option(node, "--server", address);
     }
-    if (is_root) {  // Only root can admit other users.
-      append_option(node, "-o", "allow_other");
-    }
+    append_option(node, "-o", "allow_other");
     // The caches of all mounts fit in the reserve of one server.
     const uint64_t cache_bytes = settings.disk_limit_bytes / 4 / settings.mount_count;
     append_option(node, "-o", fmt::format("disk_cache={}", std::min(cache_bytes, 8 * kGiB)));

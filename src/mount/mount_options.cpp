@@ -103,8 +103,8 @@ const char* const kMountOptionsHelp = R"(Mount options (-o):
                            ro. Locks fail, and running programs cause no ETXTBSY (default: on)
   close=sync|async         Whether close saves a changed file (default: sync)
   sync=auto|relay|always|ignore
-                           How sync(2) is served. Without root, auto means always, which saves
-                           each change. With ignore, sync returns without saving (default: auto)
+                           How sync(2) is served. With always, each change is saved at once.
+                           With ignore, sync returns without saving (default: auto)
   memory_limit=SIZE        Limit on the daemon's resident size, from 64MiB (default: 1GiB)
   disk_cache=SIZE          Limit on the data cached in the state directory (default: 8GiB,
                            or a tenth of its file system if that is less)
@@ -112,7 +112,7 @@ const char* const kMountOptionsHelp = R"(Mount options (-o):
   busy_poll=DURATION       How long a thread polls for the next request (default: 1ms,
                            or 0 with fewer than 4 CPUs)
   local_replies=on|off     Whether idle-priority threads wake callers on their own CPUs.
-                           Needs root and busy_poll (default: on)
+                           Needs busy_poll (default: on)
   workers=COUNT            Limit on the threads that serve the kernel (default: half of the
                            CPUs, at most 8)
   connect_timeout=DURATION How long to wait for the first session (default: 60s)

@@ -13,9 +13,9 @@ namespace epochfs::mount {
 
 // How sync(2) reaches the daemon.
 enum class SyncMode : uint8_t {
-  kAutomatic,  // A fuseblk mount on Linux 6.18 or later, kRelay before, and kAlways without root.
+  kAutomatic,  // A fuseblk mount on Linux 6.18 or later, and kRelay before.
   kAlways,     // Each mutation is saved before it returns.
-  kRelay,      // See SyncRelay. Needs root.
+  kRelay,      // See SyncRelay.
   kIgnore,     // sync and syncfs return without saving.
 };
 

@@ -190,7 +190,7 @@ class Warmup {
     }
     return make_error(std::errc::resource_unavailable_try_again,
                       "the kernel forgets the files of {:?} before their data is loaded; run "
-                      "warmup as root or as the user who mounted",
+                      "warmup as root",
                       options_.path.string());
   }
 

@@ -10,8 +10,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "system/external_program.h"
-
 namespace epochfs::system {
 namespace {
 
@@ -53,9 +51,6 @@ Result<void> detach_mount(const std::filesystem::path& resolved_path) {
   ASSIGN_OR_RETURN(const bool has_mount, is_mounted(resolved_path));
   if (!has_mount) {
     return {};
-  }
-  if (geteuid() != 0) {
-    return run_external_program({"fusermount3", "-u", "-z", "--", resolved_path});
   }
   if (umount2(resolved_path.c_str(), MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW) != 0) {
     return make_system_error(fmt::format("cannot unmount {:?}", resolved_path.string()));

@@ -11,8 +11,8 @@ namespace epochfs::system {
 // Whether an epochfs mount is on exactly `resolved_path`. It may be dead.
 [[nodiscard]] Result<bool> is_mounted(const std::filesystem::path& resolved_path);
 
-// Unmounts the epochfs mount on exactly `resolved_path`, if any, even if it is busy or dead. As
-// root, also fails its pending requests.
+// Unmounts the epochfs mount on exactly `resolved_path`, if any, even if it is busy or dead. Also
+// fails its pending requests.
 [[nodiscard]] Result<void> detach_mount(const std::filesystem::path& resolved_path);
 
 // Returns the epochfs mount that holds `path`, or that would hold it if it existed. Unlike

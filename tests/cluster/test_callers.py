@@ -2,24 +2,20 @@
 
 import errno
 import os
-import re
 import signal
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from pathlib import Path
-from threading import Barrier, get_native_id
+from threading import Barrier
 from uuid import uuid4
 
 import pytest
 from conftest import run_cluster
-from harness import TIMEOUT_SECONDS, is_process_stopped, list_mount_points, wait_until
+from harness import TIMEOUT_SECONDS
 from posix_support import (
     FILE_CAPABILITY,
     USER_ID,
-    make_mount_command,
     make_user_command,
     needs_root,
     run_as_user,
@@ -185,35 +181,6 @@ def test_only_real_capabilities_override_a_new_owner(directories, user_id, prefi
     assert path.stat().st_mode & 0o777 == 0o600
 
 
-@contextmanager
-def mount_with_prefix(cluster, path, prefix):
-    command = [*prefix, *make_mount_command(cluster, path)]
-    path.mkdir()
-    with subprocess.Popen([*command, "--foreground", "-o", "allow_other"]):
-        wait_until(lambda: list_mount_points(path))
-        try:
-            yield path
-        finally:
-            subprocess.run(["umount", "-i", path], check=True)
-
-
-def mount_in_pid_namespace(cluster, path):
-    return mount_with_prefix(cluster, path, ["unshare", "--pid", "--fork", "--kill-child"])
-
-
-@needs_root
-def test_a_hidden_user_0_without_capabilities_overrides_no_new_owner(
-    shared_cluster, directories, tmp_path
-):
-    path = directories[0] / "file"
-    path.touch(0o600)
-    prefix = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"]
-    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount") as mount:
-        paths = [directories[0], mount / directories[0].name]
-        assert change_mode_after_chown(paths, prefix, USER_ID, USER_ID) == errno.ESTALE
-    assert path.stat().st_mode & 0o7777 == 0o600
-
-
 # Answers each input line with the result of access. The child process keeps a GETATTR from taking
 # effect, because each of its writes overtakes that request.
 ACCESS_CHECKER = """
@@ -231,20 +198,13 @@ os.wait()
 
 
 @needs_root
-@pytest.mark.parametrize("namespace_prefix", [[], ["unshare", "--pid", "--fork", "--kill-child"]])
-def test_access_follows_a_chmod_if_the_daemon_cannot_open_by_handle(
-    shared_cluster, directories, tmp_path, namespace_prefix
-):
+def test_access_follows_a_chmod_beside_constant_writes(directories):
     path = directories[0] / "file"
     path.write_bytes(b"x")
     path.chmod(0o666)
     command = make_user_command("/usr/bin/python3", "-Ic", ACCESS_CHECKER)
-    prefix = [*namespace_prefix, "setpriv", "--bounding-set=-dac_read_search"]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
-    with (
-        mount_with_prefix(shared_cluster, tmp_path / "mount", prefix) as mount,
-        subprocess.Popen(command, cwd=mount / directories[0].name, **pipes) as checker,
-    ):
+    with subprocess.Popen(command, cwd=directories[1], **pipes) as checker:
         for mode, expected in [(0o666, b"True\n"), (0o622, b"False\n")] * 40:
             path.chmod(mode)
             checker.stdin.write(b"\n")
@@ -252,33 +212,8 @@ def test_access_follows_a_chmod_if_the_daemon_cannot_open_by_handle(
 
 
 @needs_root
-def test_a_caller_outside_the_pid_namespace_of_the_daemon_keeps_its_groups(
-    shared_cluster, directories, tmp_path
-):
-    for index in range(5):
-        (directories[0] / str(index)).mkdir()
-        os.chown(directories[0] / str(index), 0, GROUP_ID)
-        (directories[0] / str(index)).chmod(0o770)
-    script = (
-        "import os, signal\n"
-        "signal.signal(signal.SIGALRM, lambda *_: None)\n"
-        "signal.setitimer(signal.ITIMER_REAL, 0.002, 0.002)\n"
-        "for index in range(5): os.mkdir(f'{index}/child')\n"
-        "signal.setitimer(signal.ITIMER_REAL, 0)"
-    )
-    credentials = {"user": USER_ID, "group": USER_ID, "extra_groups": [GROUP_ID]}
-    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount") as mount:
-        command = ["/usr/bin/python3", "-c", script]
-        subprocess.run(command, cwd=mount / directories[0].name, check=True, **credentials)
-    assert len(list(directories[0].glob("*/child"))) == 5
-
-
-@needs_root
-@pytest.mark.parametrize("prefix", [[], ["unshare", "--pid", "--fork", "--kill-child"]])
 @pytest.mark.parametrize("create_object", [os.mkdir, os.mknod])
-def test_one_of_two_equal_renames_succeeds(
-    shared_cluster, directories, tmp_path, prefix, create_object
-):
+def test_one_of_two_equal_renames_succeeds(directories, create_object):
     barrier = Barrier(2, timeout=TIMEOUT_SECONDS)
 
     def claim_job(directory, delay_seconds):
@@ -291,12 +226,9 @@ def test_one_of_two_equal_renames_succeeds(
             return False
         return True
 
-    with (
-        mount_with_prefix(shared_cluster, tmp_path / "mount", prefix) as mount,
-        ThreadPoolExecutor(2) as executor,
-    ):
+    with ThreadPoolExecutor(2) as executor:
         for index in range(12):
-            paths = [root / str(index) for root in (directories[0], mount / directories[0].name)]
+            paths = [root / str(index) for root in directories]
             paths[0].mkdir()
             create_object(paths[0] / "job")
             expected_id = (paths[0] / "job").stat().st_ino
@@ -305,66 +237,29 @@ def test_one_of_two_equal_renames_succeeds(
 
 
 @needs_root
-def test_a_hidden_user_0_without_capabilities_lists_no_trusted_attribute(
-    shared_cluster, directories, tmp_path
-):
+def test_user_0_without_capabilities_lists_no_trusted_attribute(directories):
     os.setxattr(directories[0], "trusted.name", b"value")
     prefix = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"]
     command = [*prefix, "/usr/bin/python3", "-Ic", "import os; print(os.listxattr('.'))"]
-    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount") as mount:
-        output = subprocess.check_output(command, cwd=mount / directories[0].name, text=True)
+    output = subprocess.check_output(command, cwd=directories[1], text=True)
     assert output == "[]\n"
 
 
 @needs_root
-def test_a_hidden_user_0_without_capabilities_keeps_no_set_id_bit(
-    shared_cluster, directories, tmp_path
-):
+def test_user_0_without_capabilities_keeps_no_set_id_bit(directories):
     path = directories[0] / "file"
     path.write_bytes(b"data")
     prefix = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"]
-    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount") as mount:
-        for script in [
-            "truncate -s 1 file",
-            ": >file",
-            "echo 1<>file",
-            "echo >>file",
-            "fallocate -l 9 file",
-        ]:
-            path.chmod(0o6755)
-            subprocess.run(
-                [*prefix, "sh", "-c", script], cwd=mount / directories[0].name, check=True
-            )
-            assert path.stat().st_mode & 0o7777 == 0o755, script
-
-
-@needs_root
-def test_a_hidden_root_keeps_an_access_that_a_chmod_takes_from_nobody(start_cluster, tmp_path):
-    """The kernel has checked the call before the chmod, and cannot restart it."""
-    cluster = start_cluster(servers=1, edges=0, mounts=1, rtt="2ms", lease="4s")
-    path = cluster.mounts[0] / "file"
-    path.touch(0o600)
-    os.chown(path, USER_ID, USER_ID)
-    os.setxattr(path, "user.name", b"value")
-    prefix = ["unshare", "--pid", "--fork", "--kill-child", "sh", "-c"]
-    prefix += ['read -r pid _ </proc/self/stat; echo "$pid" >"$0"; exec "$@"', tmp_path / "pid"]
-    with (
-        mount_with_prefix(cluster, tmp_path / "mount", prefix) as mount,
-        open(mount / "file") as file,
-        ThreadPoolExecutor(1) as executor,
-    ):
-        daemon_id = int((tmp_path / "pid").read_text())
-        stack_path = Path(f"/proc/{executor.submit(get_native_id).result()}/stack")
-        os.fstat(file.fileno())
-        os.kill(daemon_id, signal.SIGSTOP)
-        try:
-            wait_until(lambda: is_process_stopped(daemon_id))
-            value = executor.submit(os.getxattr, file.fileno(), "user.name")
-            wait_until(lambda: "fuse_" in stack_path.read_text())
-            path.chmod(0o400)
-        finally:
-            os.kill(daemon_id, signal.SIGCONT)
-        assert value.result() == b"value"
+    for script in [
+        "truncate -s 1 file",
+        ": >file",
+        "echo 1<>file",
+        "echo >>file",
+        "fallocate -l 9 file",
+    ]:
+        path.chmod(0o6755)
+        subprocess.run([*prefix, "sh", "-c", script], cwd=directories[1], check=True)
+        assert path.stat().st_mode & 0o7777 == 0o755, script
 
 
 @needs_root
@@ -378,39 +273,6 @@ def test_a_refused_chown_keeps_the_file_capabilities(directories):
     assert os.getxattr(path, "security.capability") == FILE_CAPABILITY
 
 
-@needs_root
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="bug 72: no restart is left")
-def test_a_hidden_mkdir_of_a_moved_directory_gets_no_estale(start_cluster, tmp_path):
-    cluster = start_cluster(servers=1, edges=0, rtt="2ms")
-    for name in ("old/moved", "new", "source", "target"):
-        (cluster.mounts[0] / name).mkdir(parents=True)
-    (cluster.mounts[0] / "source/file").touch()
-    with mount_in_pid_namespace(cluster, tmp_path / "mount") as mount, os.scandir(
-        mount / "old/moved"
-    ):
-        # A mount point keeps the daemon from following the move.
-        subprocess.run(["mount", "-t", "tmpfs", "none", mount / "new"], check=True)
-        try:
-            (cluster.mounts[0] / "old/moved").rename(cluster.mounts[0] / "new/moved")
-        finally:
-            subprocess.run(["umount", mount / "new"], check=True)
-        (cluster.mounts[1] / "source/file").chmod(0o600)
-        cluster.signal_node("mount-1", signal.SIGSTOP)
-        # This call holds the kernel's rename lock while it waits for the lease of mount 1.
-        script = "import os; os.rename('source/file', 'target/file')"
-        with subprocess.Popen([sys.executable, "-Ic", script], cwd=mount) as renamer:
-            try:
-                stack_path = Path(f"/proc/{renamer.pid}/stack")
-                wait_until(lambda: re.search("lookup_one|lookup_hash", stack_path.read_text()))
-                with pytest.raises(OSError) as caught:
-                    (mount / "new/moved").mkdir()
-            finally:
-                cluster.signal_node("mount-1", signal.SIGCONT)
-    if caught.value.errno == errno.ESTALE:
-        pytest.fail("mkdir failed with ESTALE")
-    assert caught.value.errno == errno.EEXIST
-
-
 CONSTANT_WRITER = """
 import os
 descriptor = os.open("file", os.O_WRONLY)
@@ -421,27 +283,21 @@ while True:
 
 
 @needs_root
-def test_chmod_accepts_the_new_owner_if_the_daemon_cannot_open_by_handle(
-    shared_cluster, directories, tmp_path
-):
+def test_chmod_accepts_the_new_owner_beside_constant_writes(directories):
     path = directories[0] / "file"
     path.write_bytes(b"x")
-    prefix = ["setpriv", "--bounding-set=-dac_read_search"]
     script = """/usr/bin/python3 -Ic 'import os; os.chmod("file", 0o600)'"""
     errors = ""
-    with mount_with_prefix(shared_cluster, tmp_path / "mount", prefix) as mount:
-        directory = mount / directories[0].name
-        command = [sys.executable, "-Ic", CONSTANT_WRITER]
-        with subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE) as writer:
-            try:
-                assert writer.stdout.readline() == b"\n"
-                for _ in range(20):
-                    os.chown(path, 0, -1)
-                    (directory / "file").stat()
-                    os.chown(path, USER_ID, -1)
-                    errors += run_as_user(directory, script).stderr
-            finally:
-                writer.kill()
-    if "Operation not permitted" in errors:
-        pytest.fail(errors)
+    directory = directories[1]
+    command = [sys.executable, "-Ic", CONSTANT_WRITER]
+    with subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE) as writer:
+        try:
+            assert writer.stdout.readline() == b"\n"
+            for _ in range(20):
+                os.chown(path, 0, -1)
+                (directory / "file").stat()
+                os.chown(path, USER_ID, -1)
+                errors += run_as_user(directory, script).stderr
+        finally:
+            writer.kill()
     assert errors == ""

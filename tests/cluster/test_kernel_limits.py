@@ -5,18 +5,13 @@ import errno
 import mmap
 import os
 import platform
-import signal
 import socket
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 
 import pytest
-from harness import wait_until
-from posix_support import get_mount_status, needs_root
 from system_calls import AT_FDCWD, LIBC, call_libc
-from test_callers import mount_in_pid_namespace
 
 pytestmark = pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="bug 92")
 
@@ -100,21 +95,3 @@ def test_the_inode_numbers_of_all_shards_fit_32_bits(directories):
         path.touch()
     if any(path.stat().st_ino >= 2**32 for path in paths):
         pytest.fail("a 32-bit stat would fail with EOVERFLOW")
-
-
-@needs_root
-def test_sigkill_ends_the_wait_of_a_hidden_caller(start_cluster, tmp_path):
-    cluster = start_cluster(servers=1, edges=0, mounts=1, rtt="2ms", lease="300s")
-    with mount_in_pid_namespace(cluster, tmp_path / "mount") as mount:
-        (cluster.mounts[0] / "file").touch()
-        cluster.signal_node("mount-0", signal.SIGSTOP)
-        with subprocess.Popen(["cat", mount / "file"]) as reader:
-            try:
-                wait_until(lambda: get_mount_status(mount)["blocked_operation_count"])
-                reader.kill()
-                with suppress(subprocess.TimeoutExpired):
-                    reader.wait(2)
-                if reader.returncode is None:
-                    pytest.fail("the process survived SIGKILL")
-            finally:
-                cluster.signal_node("mount-0", signal.SIGCONT)

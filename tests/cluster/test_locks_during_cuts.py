@@ -47,24 +47,11 @@ def test_a_signal_undoes_an_upgrade_that_waits_for_the_size(start_cluster):
             cluster.heal()
 
 
-@pytest.mark.parametrize(
-    "prefix",
-    [
-        pytest.param([], id="traceable"),
-        pytest.param(
-            ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"],
-            id="hidden",
-            marks=pytest.mark.xfail(
-                raises=pytest.fail.Exception, strict=True, reason="bug 526: the reader is hidden"
-            ),
-        ),
-    ],
-)
-def test_a_close_of_a_locked_file_waits_for_no_blocked_read(start_cluster, tmp_path, prefix):
+def test_a_close_of_a_locked_file_waits_for_no_blocked_read(start_cluster, tmp_path):
     cluster = start_cluster(**CLUSTER_OPTIONS, mounts=1)
     (cluster.mounts[0] / "file").write_bytes(b"x" * (16 << 20))
     with (
-        add_mount(cluster, tmp_path, "busy_poll=0", prefix) as mount,
+        add_mount(cluster, tmp_path, "busy_poll=0") as mount,
         open(mount / "file") as file,
         ThreadPoolExecutor(1) as reader,
         ThreadPoolExecutor(1) as closer,
@@ -79,7 +66,7 @@ def test_a_close_of_a_locked_file_waits_for_no_blocked_read(start_cluster, tmp_p
             read = reader.submit(os.pread, file.fileno(), 1, 15 << 20)
             wait_until(lambda: hex(15 << 20) in Path(f"/proc/{reader_id}/syscall").read_text())
             close = closer.submit(lambda: [os.close(os.dup(file.fileno())) for _ in range(20)])
-            is_closed = wait([close], 5 if prefix else 30).done
+            is_closed = wait([close], 30).done
             assert not read.done()
         finally:
             os.kill(server_pid, signal.SIGCONT)

@@ -13,7 +13,7 @@ from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 from harness import TIMEOUT_SECONDS, is_daemon_stopped, run_epochfs, wait_until
-from posix_support import add_mount, expect_errno, get_mount_status, needs_root
+from posix_support import expect_errno, get_mount_status, needs_root
 
 pytestmark = needs_root
 
@@ -175,24 +175,6 @@ def test_a_descriptor_on_another_mount_makes_no_holder(start_cluster):
     with lose_inherited_lock(mount, other_mount), open(other_mount / "lock"):
         (mount / "directory").mkdir()
     assert (other_mount / "directory").is_dir()
-
-
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="bug 368: the caller is hidden"
-)
-def test_a_hidden_opener_of_the_file_is_no_holder(start_cluster, tmp_path):
-    cluster = start_cluster(**CLUSTER_OPTIONS, mounts=1)
-    prefix = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"]
-    with (
-        add_mount(cluster, tmp_path, "busy_poll=0", prefix) as mount,
-        lose_inherited_lock(mount, cluster.mounts[0]),
-        open(mount / "lock"),
-    ):
-        try:
-            (mount / "directory").mkdir()
-        except OSError as error:
-            assert error.errno == errno.EIO
-            pytest.fail("mkdir failed with EIO")
 
 
 # Runs each input line as SQL, and prints the result or the name of the error.

@@ -156,12 +156,10 @@ def test_sendfile_finds_an_extension_without_open_requests(directories, read_onl
         wait_until(lambda: os.sendfile(output.fileno(), source.fileno(), 4, 100) == 3)
 
 
-def test_open_restarts_if_no_refresh_reaches_the_file(shared_cluster, directories, tmp_path):
-    """Without file handles, the daemon cannot reach its inodes while its mount point is covered."""
+def test_open_follows_a_chmod_beneath_a_covered_mount_point(shared_cluster, directories, tmp_path):
     (directories[0] / "file").write_text("data")
     options = f"ro,open_requests=off,allow_other,subdir={directories[0].name}"
-    prefix = ["setpriv", "--bounding-set=-dac_read_search"]
-    with add_mount(shared_cluster, tmp_path, options, prefix) as mount:
+    with add_mount(shared_cluster, tmp_path, options) as mount:
         descriptor = os.open(mount, os.O_PATH)
         inode_reference = os.open(mount / "file", os.O_PATH)
         subprocess.run(["mount", "-t", "tmpfs", "tmpfs", mount], check=True)
@@ -176,7 +174,6 @@ def test_open_restarts_if_no_refresh_reaches_the_file(shared_cluster, directorie
             subprocess.run(["umount", mount], check=True)
             os.close(descriptor)
             os.close(inode_reference)
-        assert get_mount_status(mount)["probes"]["fuse.implicit_open_restarted"] > 0
 
 
 def test_kernel_forgets_recalled_files_without_open_requests(directories, read_only_mount):

@@ -70,14 +70,6 @@ def submit_write(file, data, offset, flags):
     submit_transfer(IOCB_CMD_PWRITE, file.fileno(), buffer, offset, flags)
 
 
-@pytest.fixture
-def untracing_directory(shared_cluster, directories, tmp_path):
-    """The same directory on a mount whose daemon may not trace this process."""
-    prefix = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"]
-    with add_mount(shared_cluster, tmp_path, f"subdir={directories[0].name}", prefix) as mount:
-        yield mount
-
-
 def run_at_outdated_size(directory, remote_directory, function, flags=os.O_WRONLY):
     """Starts `function` on a file of 2 bytes. The daemon serves it after an append of "--"."""
     (directory / "file").write_bytes(b"..")
@@ -123,27 +115,24 @@ def test_asynchronous_append_with_an_unknown_flag_fails_once(directories):
 
 @needs_x86_64
 @pytest.mark.parametrize("access_mode", [os.O_WRONLY, os.O_RDWR])
-@pytest.mark.parametrize("is_hidden", [False, pytest.param(True, marks=needs_root)])
-def test_failed_asynchronous_write_removes_no_concurrent_append(
-    request, directories, is_hidden, access_mode
-):
+def test_failed_asynchronous_write_removes_no_concurrent_append(directories, access_mode):
     def write_invalid_buffer(file):
         with expect_errno(errno.EFAULT):
             submit_transfer(IOCB_CMD_PWRITE, file.fileno(), (ctypes.c_char * 1).from_address(8), 2)
 
     flags = access_mode | os.O_DIRECT
-    directory = request.getfixturevalue("untracing_directory") if is_hidden else directories[0]
+    directory = directories[0]
     assert run_at_outdated_size(directory, directories[1], write_invalid_buffer, flags) == b"..--"
 
 
 @needs_root
 @pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR])
-def test_hidden_caller_truncates_to_a_former_size(directories, untracing_directory, flags):
+def test_caller_truncates_to_a_former_size(directories, flags):
     content = run_at_outdated_size(
-        untracing_directory, directories[1], lambda file: file.truncate(2), flags
+        directories[0], directories[1], lambda file: file.truncate(2), flags
     )
     assert content == b".."
-    with open(os.open(untracing_directory / "file", flags), "wb", buffering=0) as file:
+    with open(os.open(directories[0] / "file", flags), "wb", buffering=0) as file:
         for _ in range(3):
             with open(directories[1] / "file", "ab") as remote_file:
                 remote_file.write(b"--")
@@ -152,24 +141,12 @@ def test_hidden_caller_truncates_to_a_former_size(directories, untracing_directo
 
 
 @needs_root
-@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR])
-def test_append_flag_of_a_hidden_caller_overwrites_nothing(directories, untracing_directory, flags):
-    def append_twice(file):
-        with expect_errno(errno.ESTALE):
-            os.pwritev(file.fileno(), [b"A"], 0, os.RWF_APPEND)
-        os.pwritev(file.fileno(), [b"A"], 0, os.RWF_APPEND)
-
-    content = run_at_outdated_size(untracing_directory, directories[1], append_twice, flags)
-    assert content == b"..--A"
-
-
-@needs_root
-def test_hidden_caller_writes_at_other_offsets_beside_an_append(directories, untracing_directory):
+def test_caller_writes_at_other_offsets_beside_an_append(directories):
     def write_bytes(file):
         for offset in (1, 3):
             os.pwrite(file.fileno(), b"A", offset)
 
-    assert run_at_outdated_size(untracing_directory, directories[1], write_bytes) == b".A-A"
+    assert run_at_outdated_size(directories[0], directories[1], write_bytes) == b".A-A"
 
 
 fails_beside_an_append = pytest.mark.xfail(
@@ -222,9 +199,7 @@ while not select.select([0], [], [], 0)[0]:
 
 
 @needs_root
-def test_store_saves_no_cached_append_of_a_hidden_caller_at_an_old_offset(
-    directories, untracing_directory
-):
+def test_store_saves_no_cached_append_at_an_old_offset(directories):
     def append_records(path, flags, prefix):
         with open(os.open(path, flags), "wb", buffering=0) as file:
             fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
@@ -232,7 +207,7 @@ def test_store_saves_no_cached_append_of_a_hidden_caller_at_an_old_offset(
                 barrier.wait(TIMEOUT_SECONDS)
                 file.write(b"%s%d " % (prefix, index))
 
-    path, barrier = untracing_directory / "file", threading.Barrier(2)
+    path, barrier = directories[0] / "file", threading.Barrier(2)
     path.write_bytes(b". ")
     command = [sys.executable, "-Ic", STORE_FIRST_BYTE, path]
     with (
@@ -304,16 +279,6 @@ def test_direct_read_into_a_mapping_survives_the_drop_of_its_pages(
             option = f"subdir={directories[0].name}"
             source_directory = stack.enter_context(add_mount(shared_cluster, tmp_path, option))
         check_read_into_dropped_pages(shared_cluster, source_directory, directories, read_data)
-
-
-@needs_root
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 11: the reader is hidden")
-def test_direct_read_of_a_hidden_caller_survives_the_drop_of_its_pages(
-    shared_cluster, directories, untracing_directory
-):
-    check_read_into_dropped_pages(
-        shared_cluster, untracing_directory, [untracing_directory, directories[1]], read_by_vectors
-    )
 
 
 # The fault in the buffer of the second write lies between its GETXATTR and its WRITE.
@@ -427,22 +392,12 @@ def test_store_to_an_unread_page_during_its_zeroing_is_kept(shared_cluster, dire
             pytest.fail(f"the store is lost: {exit_code=} {last_byte=}")
 
 
-fails_with_a_hidden_buffer = pytest.mark.xfail(
-    raises=AssertionError,
-    strict=int(os.uname().release.split(".")[0]) >= 7,  # Older kernels may fault it in.
-    reason="bug 600: the buffer is hidden",
-)
-
-
-@pytest.mark.parametrize(
-    "is_hidden", [False, pytest.param(True, marks=[needs_root, fails_with_a_hidden_buffer])]
-)
-def test_write_from_absent_pages_waits_for_watchers_a_few_times(request, directories, is_hidden):
+def test_write_from_absent_pages_waits_for_watchers_a_few_times(directories):
     def get_wait_count():
         return get_mount_status(directory)["probes"].get("client.resize_waits_for_watchers", 0)
 
-    directory = request.getfixturevalue("untracing_directory") if is_hidden else directories[0]
-    page_count = 48 if is_hidden else 512
+    directory = directories[0]
+    page_count = 512
     (directory / "file").touch()
     with (
         open(directories[1] / "file", "rb") as watcher,

@@ -4,17 +4,15 @@ import os
 import signal
 import subprocess
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 import pytest
 from conftest import run_cluster
-from harness import TIMEOUT_SECONDS, is_daemon_stopped, list_mount_points, wait_until
+from harness import TIMEOUT_SECONDS, is_daemon_stopped, wait_until
 from posix_support import (
     USER_ID,
-    get_mount_status,
-    make_mount_command,
     make_user_command,
     needs_root,
 )
@@ -22,12 +20,6 @@ from posix_support import (
 pytestmark = needs_root
 
 LEASE_SECONDS = 4
-PARENT_FILE_CASE = "hidden_stat_of_file_of_parent"
-# The command prefix of each daemon that cannot inspect its callers.
-HIDDEN_DAEMONS = {
-    "untraceable": ["setpriv", "--bounding-set=-sys_ptrace"],
-    "pid_namespace": ["unshare", "--pid", "--fork", "--kill-child"],
-}
 NO_CAPABILITIES_PREFIX = ("setpriv", "--bounding-set=-all", "--inh-caps=-all")
 PROTECTED_LINKS_PATH = Path("/proc/sys/fs/protected_hardlinks")
 HAS_PROTECTED_LINKS = os.geteuid() == 0 and int(PROTECTED_LINKS_PATH.read_text()) != 0
@@ -45,7 +37,6 @@ class Case:
     working_directory: str = "."
     # If set, the daemon answers the earlier requests, so that the call waits in this function.
     kernel_function: str = ""
-    hidden_daemon: str = ""  # A key of HIDDEN_DAEMONS.
     caller_prefix: tuple[str, ...] = tuple(make_user_command())
     opener_prefix: tuple[str, ...] | None = None  # Of a process that keeps the cached path open.
 
@@ -61,10 +52,6 @@ def make_known_name_case(call="request_size('a/b/c/file')", expected="EACCES", *
     setup = f"mkdir -p a/b/c; chown {USER_ID + 1} a; install -m 666 /dev/null a/b/c/file"
     change = "chmod 700 a; echo secret >a/b/c/file"
     return Case(setup, ["a/b/c/file"], call, change, expected, **options)
-
-
-def make_hidden_case(*arguments, hidden_daemon="untraceable", **options):
-    return make_known_name_case(*arguments, hidden_daemon=hidden_daemon, **options)
 
 
 def make_bind_case(path, *arguments):
@@ -116,20 +103,14 @@ CASES = {
         make_known_name_case(),
         setup=f"{make_known_name_case().setup}; setfacl -m $(seq -s, -f u:%g:x 100) a",
     ),
-    "hidden_stat_of_known_name": make_hidden_case(),
-    "hidden_stat_of_open_file": make_hidden_case(opener_prefix=()),
-    PARENT_FILE_CASE: make_hidden_case(),
-    "hidden_fstat": make_hidden_case(
+    "known_name_stat_of_open_file": make_known_name_case(opener_prefix=()),
+    "known_name_fstat": make_known_name_case(
         "request_size(descriptor_path)", "7", opener_prefix=tuple(make_user_command())
     ),
-    "hidden_stat_of_user_0": make_hidden_case(
-        hidden_daemon="pid_namespace", caller_prefix=NO_CAPABILITIES_PREFIX
-    ),
-    "hidden_stat_of_root": make_hidden_case(
-        expected="7", hidden_daemon="pid_namespace", caller_prefix=()
-    ),
-    "hidden_truncation": make_hidden_case("os.truncate('a/b/c/file', 0)"),
-    "hidden_listxattr": make_hidden_case("os.listxattr('a/b/c/file')"),
+    "known_name_stat_of_user_0": make_known_name_case(caller_prefix=NO_CAPABILITIES_PREFIX),
+    "known_name_stat_of_root": make_known_name_case(expected="7", caller_prefix=()),
+    "known_name_truncation": make_known_name_case("os.truncate('a/b/c/file', 0)"),
+    "known_name_listxattr": make_known_name_case("os.listxattr('a/b/c/file')"),
     "bind_beneath_closed_ancestor": make_bind_case("a/b/c/socket"),
     "bind_from_beneath_closed_ancestor": make_bind_case("c/socket", "None", "a/b"),
     "mkdir_of_later_name": make_ancestor_case("os.mkdir('a/b/c/new')", "chmod 700 a"),
@@ -209,99 +190,41 @@ def run_shell_command(directory, command):
     subprocess.run(command, shell=True, cwd=directory, check=True, timeout=TIMEOUT_SECONDS)
 
 
-@contextmanager
-def start_hidden_daemon(cluster, path):
-    """Yields the process id of the daemon in HIDDEN_DAEMONS that has the name of `path`."""
-    path.mkdir()
-    command = [*HIDDEN_DAEMONS[path.name], *make_mount_command(cluster, path)]
-    with subprocess.Popen([*command, "--foreground", "-o", "allow_other"]) as daemon:
-        try:
-            wait_until(lambda: list_mount_points(path))
-            search_command = ["pgrep", "--parent", str(daemon.pid)]
-            yield int(
-                subprocess.check_output(search_command)
-            ) if "--fork" in command else daemon.pid
-        finally:
-            subprocess.run(["umount", "-ifl", path], check=True)
-
-
-def signal_processes(process_ids, signal_number):
-    for process_id in process_ids:
-        os.kill(process_id, signal_number)
-
-
-def are_calls_blocked(mount_path):
-    call_count = sum(case.hidden_daemon == mount_path.name for case in CASES.values())
-    return get_mount_status(mount_path)["blocked_operation_count"] >= call_count
-
-
 @pytest.fixture(scope="module")
 def outputs(tmp_path_factory):
-    """Runs all cases together. Their daemons are paused until after the changes."""
+    """Runs all cases together. Their daemon is paused until after the changes."""
     options = {"servers": 1, "edges": 0, "rtt": "2ms", "lease": f"{LEASE_SECONDS}s"}
-    mounts = {name: tmp_path_factory.mktemp("hidden") / name for name in HIDDEN_DAEMONS}
     with (
         run_cluster(tmp_path_factory.mktemp("cluster"), **options) as cluster,
         ExitStack() as stack,
     ):
-        daemon_ids = [
-            stack.enter_context(start_hidden_daemon(cluster, path)) for path in mounts.values()
-        ]
         for name, case in CASES.items():
             run_shell_command(cluster.mounts[0] / name, case.setup)
-        with open(mounts["untraceable"] / PARENT_FILE_CASE / "a/b/c/file") as file:
-            stack.enter_context(
-                subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[file.fileno()])
-            )
         callers = {
-            name: start_caller(
-                stack, mounts.get(case.hidden_daemon, cluster.mounts[1]) / name, case
-            )
+            name: start_caller(stack, cluster.mounts[1] / name, case)
             for name, case in CASES.items()
         }
         assert all(caller.stdout.readline() for caller in callers.values())
         for caller in callers.values():
             print(file=caller.stdin, flush=True)
         assert all(caller.stdout.readline() for caller in callers.values())
-        for name, case in CASES.items():
-            if case.hidden_daemon == "pid_namespace":  # Only its visible callers cache names.
-                command = ["nsenter", "--pid", f"--target={daemon_ids[-1]}", "stat"]
-                subprocess.check_output(
-                    [*command, mounts[case.hidden_daemon] / name / "a/b/c/file"]
-                )
         cluster.partition("mount-1")
         start_waiting_calls(callers, [name for name in CASES if CASES[name].kernel_function])
         cluster.signal_node("mount-1", signal.SIGSTOP)
         try:
-            signal_processes(daemon_ids, signal.SIGSTOP)
-            wait_until(lambda: all(map(is_daemon_stopped, daemon_ids)))
             wait_until(lambda: is_daemon_stopped(cluster.get_pid("mount-1")))
             start_waiting_calls(
                 callers, [name for name in CASES if not CASES[name].kernel_function]
             )
             for name, case in CASES.items():
                 run_shell_command(cluster.mounts[0] / name, case.change)
-            # The hidden calls must be waiting in their daemon when it learns of the expiry.
             cluster.flush(0)
-            cluster.signal_node("server-0", signal.SIGSTOP)
-            signal_processes(daemon_ids, signal.SIGCONT)
-            wait_until(lambda: all(map(are_calls_blocked, mounts.values())))
         finally:
-            cluster.signal_node("server-0", signal.SIGCONT)
             cluster.signal_node("mount-1", signal.SIGCONT)
-            signal_processes(daemon_ids, signal.SIGCONT)
             cluster.heal()
         return {name: callers[name].communicate(timeout=TIMEOUT_SECONDS)[0] for name in CASES}
 
 
-@pytest.mark.parametrize("name", [name for name in CASES if name != PARENT_FILE_CASE])
+@pytest.mark.parametrize("name", CASES)
 def test_a_waiting_call_follows_the_change(outputs, name):
     assert outputs[name].strip() == CASES[name].expected
-
-
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=False, reason="bug 33: a race")
-def test_a_hidden_stat_of_a_file_of_its_parent_shows_no_later_size(outputs):
-    output = outputs[PARENT_FILE_CASE].strip()
-    if output == "7":
-        pytest.fail("statx returned the size from after the chmod")
-    assert output == CASES[PARENT_FILE_CASE].expected

@@ -72,7 +72,6 @@ TEST_F(InodeTableTest, PackedInodeKeepsItsFieldsAndNames) {
   EXPECT_EQ(inode->reported, attributes);
   EXPECT_EQ(inode->reported_time_ns, -5);
   EXPECT_EQ(inode->attribute_thread_id, 0);
-  EXPECT_EQ(inode->unapplied_size_bytes, std::nullopt);
   EXPECT_FALSE(inode->is_size_confirmed);
   EXPECT_TRUE(inode->are_permissions_confirmed);
   NamesByDirectory names;

@@ -83,7 +83,6 @@ class HistoryChecker {
         RETURN_IF_ERROR(check_read(call, read));
         RETURN_IF_ERROR(check_hole(call, read));
       }
-      RETURN_IF_ERROR(check_refused_truncation(call));
       RETURN_IF_ERROR(check_modification_time(call));
       RETURN_IF_ERROR(check_locked_section(call));
     }
@@ -331,27 +330,6 @@ class HistoryChecker {
     }
     return make_violation("false hole: {} was 0 in {}, but no extension has skipped it",
                           describe_register(cell), reader.description);
-  }
-
-  // An ftruncate that the daemon has refused reads the existence of the cell index kAnyValue.
-  // A concurrent call on another mount must have been able to change the size of that file.
-  Result<void> check_refused_truncation(const Call& call) {
-    if (find_access(call.reads, {Kind::kExistence, call.inode_id, kAnyValue}) == nullptr) {
-      return {};
-    }
-    const auto is_remote_resize = [&](const Write& write) {
-      return write.call != nullptr && write.call->mount_index != call.mount_index &&
-             write.call->start < call.end && call.start < write.call->end &&
-             !find_sources(*write.call, {write.access.target, 1 - write.access.value}).empty();
-    };
-    for (uint64_t index = 0; index < kMaxCellCount; ++index) {
-      if (std::ranges::any_of(get_writes({Kind::kExistence, call.inode_id, index}),
-                              is_remote_resize)) {
-        return {};
-      }
-    }
-    return make_violation("unexpected error: ESTALE in {} without a concurrent remote resize",
-                          call.description);
   }
 
   Result<void> check_modification_time(const Call& reader) {

@@ -59,20 +59,6 @@ TEST_F(MountHistory, PermitsTheLossOfAWriteOnlyIfItWasNotSaved) {
   EXPECT_THAT(find_violation(), StartsWith("stale read"));
 }
 
-TEST_F(MountHistory, PermitsARefusedTruncationOnlyDuringARemoteResize) {
-  add_call(0).writes = {{make_existence(0), 1}};
-  add_call(0).reads = {{make_existence(kAnyValue), 0}};
-  add_call(1).writes = {{make_existence(0), 1}, {make_existence(1), 1}};
-  EXPECT_THAT(find_violation(), StartsWith("unexpected error"));
-  history_.calls[1].end = kNever;
-  EXPECT_EQ(find_violation(), "");
-  history_.calls[2].mount_index = 0;
-  EXPECT_THAT(find_violation(), StartsWith("unexpected error"));
-  history_.calls[2].mount_index = 1;
-  history_.calls[2].writes.pop_back();
-  EXPECT_THAT(find_violation(), StartsWith("unexpected error"));
-}
-
 TEST_F(MountHistory, RejectsALossThatIsNoSuffix) {
   add_call(0).writes = {{make_cell(0), 1}};
   add_call(0).writes = {{make_cell(1), 2}};

@@ -1,7 +1,6 @@
 // One thread removes a link of a file while another thread of the mount reads its attributes.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <chrono>
 #include <functional>
@@ -59,7 +58,6 @@ class LinkCountRace : public testing::TestWithParam<std::tuple<int, bool>> {
       ASSERT_OK(remote_.create_file('/' + replacement_path));
       start_thread([&] {
         machine_.scheduler.get_current_thread().scheduling_delay = kSchedulingDelay;
-        machine_.scheduler.get_current_thread().is_hidden = is_removal_hidden_;
         ASSERT_OK(std::get<bool>(GetParam())
                       ? rename_entry(machine_, replacement_path, link_path, 0)
                       : remove_entry(machine_, link_path, /*is_directory=*/false));
@@ -85,22 +83,10 @@ class LinkCountRace : public testing::TestWithParam<std::tuple<int, bool>> {
                         history_};
   Machine& machine_ = mount_.get_machine();
   int thread_count_ = 0;
-  bool is_removal_hidden_ = false;
 };
 
 TEST_P(LinkCountRace, LinkSucceedsAfterALookupDuringARemoval) {
   check_link_after_removal([&] { ASSERT_OK(walk_path(machine_, "d/file", /*is_forced=*/true)); });
-}
-
-TEST_P(LinkCountRace, LinkSucceedsAfterALookupDuringAHiddenRemoval) {
-  is_removal_hidden_ = true;
-  testing::TestPartResultArray failures;
-  {
-    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-    check_link_after_removal([&] { ASSERT_OK(walk_path(machine_, "d/file", /*is_forced=*/true)); });
-  }
-  ASSERT_NE(failures.size(), 0) << "bug 92 is expected to fail this test";
-  EXPECT_THAT(failures.GetTestPartResult(0).message(), testing::HasSubstr("link_file(machine_"));
 }
 
 TEST_P(LinkCountRace, LinkSucceedsAfterAGetattrDuringARemoval) {

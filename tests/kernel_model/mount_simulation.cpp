@@ -51,7 +51,6 @@ MountOptions draw_mount_options(SeededRandom& random) {
           .kernel_version =
               draw_one_of(random, {kOldestVersion, kExpireOnlyVersion, kDirectMappingsVersion,
                                    kFastCreateVersion, kPruneVersion, kPruneVersion}),
-          .is_daemon_root = random.draw_chance(75),
           .scheduler = {.preemption_percent = draw_one_of(random, {5U, 30U}),
                         .starvation_percent = draw_one_of(random, {0U, 2U, 10U}),
                         .max_starvation = draw_one_of<Duration>(random, {5ms, 100ms, 700ms}),
@@ -109,20 +108,17 @@ class MountSimulation {
 
  private:
   void add_mount(const MountOptions& options) {
-    spdlog::debug("mount{}: kernel_version={} is_daemon_root={}", mounts_.size(),
-                  options.kernel_version, options.is_daemon_root);
+    spdlog::debug("mount{}: kernel_version={}", mounts_.size(), options.kernel_version);
     mounts_.emplace_back(cluster_, mounts_.size(), options, state_.history);
   }
 
   Thread& start_thread(SimulatedMount& mount, std::string name, Task body) {
     ++thread_count_;
-    Thread& thread =
-        mount.get_machine().scheduler.start_thread(std::move(name), [this, body = std::move(body)] {
-          body();
-          --thread_count_;
-        });
-    thread.has_visible_stack = mount.is_daemon_root();
-    return thread;
+    return mount.get_machine().scheduler.start_thread(std::move(name),
+                                                      [this, body = std::move(body)] {
+                                                        body();
+                                                        --thread_count_;
+                                                      });
   }
 
   // Leaves room for a few cells, so that writes and page reservations fail at random.
@@ -158,7 +154,6 @@ class MountSimulation {
                                             : workload_;
         Thread& thread = start_thread(mount, fmt::format("program{}", count),
                                       [&, options] { run_program(mount, state_, options); });
-        thread.is_hidden = mount.is_daemon_root() && random_.draw_chance(5);
         program_ids_.push_back(thread.id);
       }
     }

@@ -32,8 +32,6 @@ constexpr Duration kSchedulingDelay = 40ms;
 // The parameter is the kernel version. `file_` is mapped, has two pages, and none is cached.
 class PageCacheRace : public testing::TestWithParam<int> {
  protected:
-  explicit PageCacheRace(bool is_daemon_root = true) : is_daemon_root_(is_daemon_root) {}
-
   void SetUp() override {
     // The kernel gets no update, as during a cut or beside a writer before 0.3.0.
     cluster_.get_network().set_message_filter(
@@ -120,11 +118,8 @@ class PageCacheRace : public testing::TestWithParam<int> {
   }
 
   // Another call takes the lock of the inode after a truncation, and waits for the fill.
-  Result<PagePointer> fault_after_unobserved_truncation(bool is_hidden) {
-    start_thread(0ms, [&](Thread& thread) {
-      thread.is_hidden = is_hidden;
-      ASSERT_OK(truncate_file(file_, 1));
-    });
+  Result<PagePointer> fault_after_unobserved_truncation() {
+    start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, 1)); });
     std::optional<Result<PagePointer>> page;
     start_thread(0ms, [&](Thread&) {
       Semaphore& inode_lock = file_.get_inode().lock;
@@ -159,12 +154,11 @@ class PageCacheRace : public testing::TestWithParam<int> {
   }
 
   // Returns the start of a page on whose fill a killed write has slept.
-  std::string load_beside_killed_write(bool is_hidden) {
+  std::string load_beside_killed_write() {
     extend_on_other_mount();
     mount_.set_paused(true);
     start_thread(0ms, [&](Thread&) { std::ignore = access_mapping(file_, 0, /*is_store=*/false); });
     start_thread(1ms, [&](Thread& thread) {
-      thread.is_hidden = is_hidden;
       thread.signal = Signal::kFatal;
       EXPECT_FALSE(write_file(file_, kPageBytes, "d"));
     });
@@ -184,10 +178,9 @@ class PageCacheRace : public testing::TestWithParam<int> {
   }
 
   // Reads while the truncating thread has received its reply and has not applied it.
-  void check_read_during_truncation(bool is_hidden) {
+  void check_read_during_truncation() {
     start_thread(0ms, [&](Thread& thread) {
       thread.scheduling_delay = kSchedulingDelay;
-      thread.is_hidden = is_hidden;
       ASSERT_OK(truncate_file(file_, 0));
     });
     start_thread(kSchedulingDelay * 3 / 2, [&](Thread&) {
@@ -269,14 +262,12 @@ class PageCacheRace : public testing::TestWithParam<int> {
 
   Scheduler& get_scheduler() { return mount_.get_machine().scheduler; }
 
-  bool is_daemon_root_;
   SimulatedCluster cluster_{{.wan_link = {.latency = 100us}}};  // Far below kSchedulingDelay.
   TestClient& remote_ = add_writer(cluster_, "/d");
   History history_;
   SimulatedMount mount_{cluster_,
                         0,
                         {.kernel_version = GetParam(),
-                         .is_daemon_root = is_daemon_root_,
                          .scheduler = {.refresh_stall_percent = 100},
                          .reclaim_interval = 10s},
                         history_};
@@ -285,11 +276,7 @@ class PageCacheRace : public testing::TestWithParam<int> {
 };
 
 TEST_P(PageCacheRace, AReadReturnsNoZerosDuringAPreemptedTruncation) {
-  check_read_during_truncation(/*is_hidden=*/false);
-}
-
-TEST_P(PageCacheRace, AReadReturnsNoZerosDuringATruncationFromAnotherPidNamespace) {
-  check_read_during_truncation(/*is_hidden=*/true);
+  check_read_during_truncation();
 }
 
 TEST_P(PageCacheRace, AReadReturnsNoZerosWhenATruncationFollowsThatOfAnotherMount) {
@@ -466,10 +453,9 @@ TEST_P(PageCacheRace, AStatDuringADirectWriteTruncatesNoLaterData) {
   EXPECT_EQ(remote_.read_file("/d/file").value(), "cb");
 }
 
-TEST_P(PageCacheRace, ALateChmodFromAnotherPidNamespaceDoesNotRestoreAnOldSize) {
+TEST_P(PageCacheRace, ALateChmodDoesNotRestoreAnOldSize) {
   start_thread(0ms, [&](Thread& thread) {
     thread.scheduling_delay = kSchedulingDelay;
-    thread.is_hidden = true;
     const Semaphore::Guard lock(get_scheduler(), file_.get_inode().lock, /*is_exclusive=*/true);
     struct stat values{};
     values.st_mode = S_IRWXU;
@@ -486,11 +472,10 @@ TEST_P(PageCacheRace, ALateChmodFromAnotherPidNamespaceDoesNotRestoreAnOldSize) 
   join_threads();
 }
 
-TEST_P(PageCacheRace, ALateChmodFromAnotherPidNamespaceDoesNotRestoreAnOldMode) {
+TEST_P(PageCacheRace, ALateChmodDoesNotRestoreAnOldMode) {
   Inode& directory = *file_.dentry->parent->inode;
   start_thread(0ms, [&](Thread& thread) {
     thread.scheduling_delay = 4 * kSchedulingDelay;
-    thread.is_hidden = true;
     const Semaphore::Guard lock(get_scheduler(), directory.lock, /*is_exclusive=*/true);
     struct stat values{};
     values.st_mode = ACCESSPERMS;
@@ -526,33 +511,6 @@ TEST_P(PageCacheRace, ALateLookupDoesNotUndoAWriteToAnEvictedInode) {
   EXPECT_EQ(attributes.st_size, 2);
 }
 
-TEST_P(PageCacheRace, ALateLookupFromAnotherPidNamespaceCachesNoOldSize) {
-  ASSERT_OK(remote_.create_file("/d/new", "a"));
-  Machine& machine = mount_.get_machine();
-  // While a request is held, the recall raises a fence and does not wait for the directory.
-  start_thread(0ms, [&](Thread&) {
-    ASSERT_OK(lock_file(file_, LOCK_EX));
-    ASSERT_OK(lock_file(open_file(machine, "d/file", O_RDONLY).value(), LOCK_EX));
-  });
-  cluster_.run_for(kSchedulingDelay);
-  bool is_extended = false;
-  start_thread(0ms, [&](Thread& thread) {
-    ASSERT_OK(stat_path(machine, "d"));
-    thread.scheduling_delay = kSchedulingDelay;
-    thread.is_hidden = true;
-    const DentryPointer dentry = walk_path(machine, "d/new", /*is_forced=*/false).value();
-    ASSERT_TRUE(is_extended);
-    EXPECT_EQ(update_attributes(*dentry->inode, kSizeField).value().st_size, 2);
-  });
-  const uint64_t inode_count = mount_.get_known_inode_count();
-  ASSERT_TRUE(cluster_.get_world().run_until(
-      [&] { return mount_.get_known_inode_count() > inode_count; }, 5s));
-  ASSERT_OK(remote_.write_file("/d/new", 1, "b"));
-  is_extended = true;
-  start_thread(0ms, [&](Thread&) { ASSERT_OK(lock_file(file_, LOCK_UN)); });
-  join_threads();
-}
-
 TEST_P(PageCacheRace, ARecallWaitsForTheSecondPartOfASplitAppend) {
   start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, kPageBytes - 1)); });
   join_threads();
@@ -576,7 +534,7 @@ TEST_P(PageCacheRace, AFillThatHasFollowedAMisplacedAppendDoesNotShowTheNextOne)
   // The second append takes the offset at which the file has the first.
   start_thread(0ms, [&](Thread& thread) {
     appender = &thread;
-    thread.is_hidden = true;
+    thread.write_call_number = SYS_io_uring_enter;
     thread.scheduling_delay = kSchedulingDelay;
     file_.handle->info.flags |= O_APPEND;
     ASSERT_OK(write_file(file_, 0, "c"));
@@ -996,14 +954,7 @@ TEST_P(PageCacheRace, AReadThatIsPreemptedDuringAnExtensionReturnsNoPadding) {
 }
 
 TEST_P(PageCacheRace, AFaultSucceedsAfterATruncationWhoseReturnWasNotObserved) {
-  EXPECT_TRUE(fault_after_unobserved_truncation(/*is_hidden=*/false));
-}
-
-TEST_P(PageCacheRace, AFaultSucceedsAfterSuchATruncationFromAnotherPidNamespace) {
-  const Result<PagePointer> page = fault_after_unobserved_truncation(/*is_hidden=*/true);
-  const int error_number = page ? 0 : static_cast<int>(page.error().code);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, 0) << "bug 401",
-                          fmt::format("Which is: {}", EIO));
+  EXPECT_TRUE(fault_after_unobserved_truncation());
 }
 
 TEST_P(PageCacheRace, ALoadDoesNotShowAKilledCachedWrite) {
@@ -1012,16 +963,6 @@ TEST_P(PageCacheRace, ALoadDoesNotShowAKilledCachedWrite) {
   start_thread(0ms, [&](Thread&) { value = load_byte(0); });
   join_threads();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, 'a') << "bug 25", "Which is: 'b'");
-}
-
-TEST_P(PageCacheRace, ACloseFromAnotherPidNamespaceDropsThePageOfAKilledWrite) {
-  kill_cached_write();
-  start_thread(0ms, [&](Thread& thread) {
-    thread.is_hidden = true;
-    ASSERT_OK(flush_file(file_));
-    EXPECT_EQ(load_byte(0), 'a');
-  });
-  join_threads();
 }
 
 TEST_P(PageCacheRace, AWriteBeyondAnOutdatedSizeZeroesNoDataOfAHeldFill) {
@@ -1039,16 +980,7 @@ TEST_P(PageCacheRace, AWriteBeyondAnOutdatedSizeZeroesNoDataOfAHeldFill) {
 }
 
 TEST_P(PageCacheRace, AKilledWriteBeyondAnOutdatedSizeZeroesNoData) {
-  EXPECT_EQ(load_beside_killed_write(/*is_hidden=*/false), "abb");
-}
-
-TEST_P(PageCacheRace, AKilledWriteFromAnotherPidNamespaceZeroesNoData) {
-  const std::string data = load_beside_killed_write(/*is_hidden=*/true);
-  if (GetParam() < kStableFixesVersion) {  // It clears no gap.
-    EXPECT_EQ(data, "abb");
-  } else {
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(data, "abb") << "bug 7", R"(a\0\0)");
-  }
+  EXPECT_EQ(load_beside_killed_write(), "abb");
 }
 
 TEST_P(PageCacheRace, AStoreDoesNotUndoAWriteThatRefilledItsOwnPage) {
@@ -1161,81 +1093,6 @@ TEST_P(PageCacheRace, ARevalidationThatMeetsALockedPageCachesNoRemovedName) {
   }
 }
 
-class UnprivilegedDaemon : public PageCacheRace {
- protected:
-  UnprivilegedDaemon() : PageCacheRace(/*is_daemon_root=*/false) {}
-
-  // The lookup of a temporary name then times out.
-  void lock_root_directory() {
-    start_thread(0ms, [&](Thread&) {
-      const Semaphore::Guard lock(get_scheduler(),
-                                  find_inode(mount_.get_machine(), kRootInodeId)->lock, true);
-      get_scheduler().sleep_for(4s);
-    });
-    cluster_.run_for(1ms);
-  }
-};
-
-// The caller has no descriptor through which the daemon could refresh the size.
-TEST_P(UnprivilegedDaemon, AShortFillWaitsForTheSmallerSize) {
-  lock_root_directory();
-  const uint64_t previous_count = get_probe_counter("kernel.size_lowered_by_read");
-  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = kPageBytes}));
-  start_thread(0ms, [&](Thread&) { EXPECT_FALSE(access_mapping(file_, 1, /*is_store=*/false)); });
-  join_threads();
-  EXPECT_EQ(file_.get_inode().get_size_bytes(), kPageBytes);
-  EXPECT_EQ(get_probe_counter("kernel.size_lowered_by_read"), previous_count);
-}
-
-TEST_P(UnprivilegedDaemon, AStatWithoutADescriptorTruncatesNoLaterStore) {
-  lock_root_directory();
-  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 0}));
-  // A truncation by the stat would sleep on this page, as on that of a held fill.
-  bool is_stored = false;
-  start_thread(0ms, [&](Thread&) {
-    const PagePointer page = grab_page(file_.get_inode(), 1);
-    get_scheduler().wait_until("store", [&] { return is_stored; });
-    page->is_locked = false;
-  });
-  start_thread(1ms, [&](Thread&) { EXPECT_EQ(stat_file(file_).value().st_size, 0); });
-  cluster_.run_for(1s + kSchedulingDelay);
-  ASSERT_OK(remote_.write_file("/d/file", 0, "bb"));
-  start_thread(0ms, [&](Thread& thread) {
-    thread.open_inode_ids.insert(file_.get_inode().id);
-    ASSERT_OK(stat_file(file_));
-    store_byte(0, 'c');
-    is_stored = true;
-  });
-  join_threads();
-  EXPECT_EQ(remote_.read_file("/d/file").value(), "cb");
-}
-
-TEST_P(UnprivilegedDaemon, AChmodWithoutADescriptorZeroesNoDataOfAHeldFill) {
-  start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, 1)); });
-  join_threads();
-  ASSERT_OK(remote_.write_file("/d/file", 1, "b"));
-  start_thread(0ms, [&](Thread& thread) {
-    thread.scheduling_delay = kSchedulingDelay;
-    struct stat values{};
-    values.st_mode = S_IRWXU;
-    ASSERT_OK(set_attributes(file_.get_inode(), values, FUSE_SET_ATTR_MODE, nullptr));
-  });
-  SimulatedWorld& world = cluster_.get_world();
-  const auto get_failure_count = []() -> uint64_t {
-    return get_probe_counter("fuse.attribute_refresh_impossible");
-  };
-  const uint64_t previous_count = get_failure_count();
-  ASSERT_TRUE(world.run_until([&] { return get_failure_count() != previous_count; }, 5s));
-  start_thread(0ms, [&](Thread& thread) {
-    thread.open_inode_ids.insert(file_.get_inode().id);
-    access_mapping(file_, 0, /*is_store=*/true).value()->data[0] = 'c';
-  });
-  join_threads();
-  EXPECT_EQ(remote_.read_file("/d/file"), "cb");
-}
-
-INSTANTIATE_TEST_SUITE_P(KernelVersion, UnprivilegedDaemon,
-                         testing::Values(kOldestVersion, kPruneVersion));
 INSTANTIATE_TEST_SUITE_P(KernelVersion, PageCacheRace,
                          testing::Values(kOldestVersion, kPruneVersion));
 

@@ -13,8 +13,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr pid_t kHiddenThreadId = 0;
-constexpr pid_t kVisibleThreadId = 1;
+constexpr pid_t kOtherThreadId = 2;
+constexpr pid_t kCallerThreadId = 1;
 
 // Every lock stays held, and the test completes each invalidate_inodes.
 class BlockedKernel final : public Kernel {
@@ -51,7 +51,7 @@ class RecallOrder : public testing::Test {
  protected:
   void SetUp() override {
     coherence_.attach_client(writer_.get_client(), [](const RequestPointer&, std::errc) {});
-    look_up_entry(kVisibleThreadId, kRootInodeId, "d");
+    look_up_entry(kCallerThreadId, kRootInodeId, "d");
   }
 
   RequestPointer start_request(pid_t thread_id, const RequestArguments& arguments = {}) {
@@ -68,16 +68,10 @@ class RecallOrder : public testing::Test {
     }));
   }
 
-  // For a hidden thread, only the second reply gives the attributes a timeout.
-  void look_up_file(pid_t thread_id) {
-    look_up_entry(thread_id, directory_id_, "file");
-    look_up_entry(thread_id, directory_id_, "file");
-  }
-
   // Recalls one key of the file for each of `positions`, while the holder of the directory's lock
   // waits for a lease. The kernel does not have the inode at the first notification.
   void recall_missing_file(const std::vector<uint64_t>& positions) {
-    const RequestPointer lock_holder = start_request(kHiddenThreadId);
+    const RequestPointer lock_holder = start_request(kOtherThreadId);
     coherence_.hold_request(*lock_holder);
     for (const uint64_t position : positions) {
       coherence_.invalidate_ranges({make_key_range(file_id_, position)},
@@ -90,8 +84,8 @@ class RecallOrder : public testing::Test {
   }
 
   // Returns whether the GETATTR of the directory is answered within 3 s.
-  bool can_hidden_caller_pass_fence() {
-    const RequestPointer request = start_request(kHiddenThreadId);
+  bool can_pass_fence() {
+    const RequestPointer request = start_request(kOtherThreadId);
     for (Duration duration{}; duration < 3s; duration += 2ms) {
       if (writer_.run_attempt([&](client::Operation& operation) {
             return coherence_.get_attributes(*request, operation, directory_id_,
@@ -116,7 +110,7 @@ class RecallOrder : public testing::Test {
 // The grant for a fill without a lease can depend on the recall.
 TEST_F(RecallOrder, ADrainWaitsForAStarvedFillOnlyIfThatHasItsLease) {
   const RequestPointer fill =
-      start_request(kVisibleThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
+      start_request(kCallerThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
   coherence_.hold_request(*fill);
   fill->missed_lease_count = 2;
   fill->waits_for_client = true;
@@ -135,10 +129,10 @@ TEST_F(RecallOrder, ADrainWaitsForAStarvedFillOnlyIfThatHasItsLease) {
 
 // Such a fill is not loading, because it downloads its blocks before it reserves its pages.
 TEST_F(RecallOrder, ADrainWaitsForAStarvedFillOfAMappableFileWithoutAReservation) {
-  look_up_file(kVisibleThreadId);
-  ASSERT_TRUE(coherence_.open_file(kVisibleThreadId, file_id_, O_RDWR).is_mappable);
+  look_up_entry(kCallerThreadId, directory_id_, "file");
+  ASSERT_TRUE(coherence_.open_file(kCallerThreadId, file_id_, O_RDWR).is_mappable);
   const RequestPointer fill =
-      start_request(kVisibleThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
+      start_request(kCallerThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
   coherence_.hold_request(*fill);
   fill->missed_lease_count = 2;
   fill->waits_for_client = true;
@@ -155,7 +149,7 @@ TEST_F(RecallOrder, ADrainWaitsForAStarvedFillOfAMappableFileWithoutAReservation
 
 TEST_F(RecallOrder, ADrainWaitsForTheThreadScanOfAStarvedFill) {
   const RequestPointer fill =
-      start_request(kVisibleThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
+      start_request(kCallerThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
   coherence_.hold_request(*fill);
   fill->missed_lease_count = 2;
   ASSERT_TRUE(
@@ -170,30 +164,16 @@ TEST_F(RecallOrder, ADrainWaitsForTheThreadScanOfAStarvedFill) {
   }
 }
 
-TEST_F(RecallOrder, AHiddenCallerPassesTheFenceOfAMissingInodeWhoseNameHasNoTimeout) {
-  look_up_file(kHiddenThreadId);
+TEST_F(RecallOrder, APathWalkWaitsIfTheNameOfAMissingInodeHasATimeout) {
+  look_up_entry(kCallerThreadId, directory_id_, "file");
   recall_missing_file({kStatusPosition});
-  EXPECT_TRUE(can_hidden_caller_pass_fence());
+  EXPECT_FALSE(can_pass_fence());
 }
 
-TEST_F(RecallOrder, AHiddenCallerWaitsIfTheNameOfAMissingInodeHasATimeout) {
-  look_up_file(kVisibleThreadId);
-  recall_missing_file({kStatusPosition});
-  EXPECT_FALSE(can_hidden_caller_pass_fence());
-}
-
-TEST_F(RecallOrder, AHiddenCallerWaitsIfALaterRecallHasYetToExpireThatName) {
-  look_up_file(kVisibleThreadId);
+TEST_F(RecallOrder, APathWalkWaitsIfALaterRecallHasYetToExpireThatName) {
+  look_up_entry(kCallerThreadId, directory_id_, "file");
   recall_missing_file({kStatusPosition, kAccessPosition});
-  EXPECT_FALSE(can_hidden_caller_pass_fence());
-}
-
-TEST_F(RecallOrder, AHiddenRenameOfANameWithoutATimeoutAddsNoFence) {
-  look_up_file(kHiddenThreadId);
-  recall_missing_file({kStatusPosition});
-  coherence_.record_rename(*start_request(kHiddenThreadId), directory_id_, "file", directory_id_,
-                           "target", /*is_exchange=*/false);
-  EXPECT_TRUE(can_hidden_caller_pass_fence());
+  EXPECT_FALSE(can_pass_fence());
 }
 
 }  // namespace

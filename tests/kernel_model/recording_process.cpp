@@ -66,8 +66,6 @@ void record_truncation(Call& call, uint64_t cell_count) {
   }
 }
 
-constexpr std::string_view kAmbiguousWriteMessage = "the write of a hidden thread may be an append";
-
 bool is_withdrawn(const Page& page) { return page.has_withdrawn_write && !page.is_valid; }
 
 }  // namespace
@@ -81,14 +79,6 @@ Register RecordingProcess::find_entry(std::string_view path) const {
 // The arguments in /proc differ between two calls, and stay the same across a restart.
 Call RecordingProcess::start_call(int64_t number, std::string_view description, int flags) {
   Call call = mount_.start_call(description);
-  hidden_lock_instant_ = kNever;
-  for (const auto& [open_instant, locked] : state_.hidden_lock_handles) {
-    if (const HandlePointer handle = locked.lock();
-        handle && &handle->inode->machine == &machine_ &&
-        machine_.scheduler.get_current_thread().is_hidden) {
-      hidden_lock_instant_ = std::min(hidden_lock_instant_, open_instant);
-    }
-  }
   call.kind = is_final_ ? Call::Kind::kFinalRead : Call::Kind::kOther;
   machine_.scheduler.get_current_thread().paths.clear();
   machine_.scheduler.get_current_thread().system_call =
@@ -129,12 +119,11 @@ bool RecordingProcess::finish_call(Call call, const Result<Value>& result,
         !mount_.is_running() ||
         ((error == EINTR || error == ECANCELED) && thread.signal == Signal::kFatal) ||
         (error == ENOSPC && state_.may_lack_space && (is_mapping || !call.writes.empty())) ||
-        result.error().message == kAmbiguousWriteMessage ||
+
         result.error().message == kUnannouncedWriteMessage ||
         result.error().message == kWriteBackErrorMessage ||  // See SimulatedMount::check_losses.
         ((error == EIO || error == ESTALE || is_mapping) &&
-         mount_.has_failed_since(descriptor ? descriptor->open_instant : call.start)) ||
-        (error == EIO && mount_.has_failed_since(hidden_lock_instant_));
+         mount_.has_failed_since(descriptor ? descriptor->open_instant : call.start));
     if (!is_explained) {
       state_.history.violations.push_back(
           fmt::format("unexpected error: {} in {}", strerrorname_np(error), call.description));
@@ -157,20 +146,6 @@ void RecordingProcess::record_data(Call& call, uint64_t first_index, std::string
     }
     machine_.scheduler.log_event("cell {} is {:x}", first_index + index, value);
     call.reads.push_back({{Kind::kContent, call.inode_id, first_index + index}, value});
-  }
-}
-
-void RecordingProcess::record_zeroed_ranges(const Call& call, Inode& inode) {
-  for (const ByteRange& zeroed : std::exchange(inode.zeroed_ranges, {})) {
-    PROBE("check.excluded_gap");
-    Call gap{.mount_index = call.mount_index,
-             .start = call.start,
-             .description = call.description,
-             .is_unordered = true};
-    for (uint64_t offset = zeroed.begin; offset < zeroed.end; offset += kCellBytes) {
-      gap.writes.push_back({{Kind::kContent, call.inode_id, offset / kCellBytes}, 0});
-    }
-    mount_.finish_call(std::move(gap));
   }
 }
 
@@ -253,17 +228,11 @@ void RecordingProcess::create_link(const std::string& source_path, const std::st
   } else if (get_error(result) == EEXIST) {
     call.reads.push_back({find_entry(target_path), kAnyValue});
   }
-  finish_call(
-      std::move(call), result,
-      {EEXIST,
-       is_source_fixed && !state_.hidden_removal_machines.contains(&machine_) ? EEXIST : ENOENT});
+  finish_call(std::move(call), result, {EEXIST, is_source_fixed ? EEXIST : ENOENT});
 }
 
 void RecordingProcess::remove_path(const std::string& path, bool is_directory) {
   Call call = start_call(SYS_unlinkat, fmt::format("remove {}", path));
-  if (machine_.scheduler.get_current_thread().is_hidden) {
-    state_.hidden_removal_machines.insert(&machine_);
-  }
   const Result<void> result = remove_entry(machine_, path, is_directory);
   if (get_error(result) == ENOSPC) {
     state_.history.violations.push_back("unexpected error: ENOSPC in " + call.description);
@@ -291,13 +260,7 @@ void RecordingProcess::rename_path(const std::string& source_path, const std::st
   } else if (get_error(result) == EEXIST) {
     call.reads.push_back({target, kAnyValue});
   }
-  if (!result && result.error().message == kRefusedMoveMessage &&
-      machine_.scheduler.get_current_thread().is_hidden) {
-    PROBE("check.excluded_rename");
-    finish_call(std::move(call), result, {ESTALE});
-  } else {
-    finish_call(std::move(call), result, {ENOENT, EEXIST});
-  }
+  finish_call(std::move(call), result, {ENOENT, EEXIST});
 }
 
 std::optional<Descriptor> RecordingProcess::open_descriptor(const std::string& path, int flags) {
@@ -323,7 +286,6 @@ std::optional<Descriptor> RecordingProcess::open_descriptor(const std::string& p
   if (!finish_call(std::move(call), result, {(flags & O_CREAT) != 0 ? EEXIST : ENOENT})) {
     return std::nullopt;
   }
-  machine_.scheduler.get_current_thread().open_inode_ids.insert(result->get_inode().id);
   return Descriptor{std::move(*result), path, flags, start, (flags & (O_EXCL | O_TRUNC)) != 0};
 }
 
@@ -332,7 +294,6 @@ void RecordingProcess::close_descriptor(Descriptor descriptor) {
   call.kind = descriptor.has_unsaved_writes ? Call::Kind::kSave : call.kind;
   finish_call(std::move(call), flush_file(descriptor.file), {}, &descriptor);
   unmap_file(descriptor.file);
-  machine_.scheduler.get_current_thread().open_inode_ids.extract(descriptor.file.get_inode().id);
 }
 
 bool RecordingProcess::sync_descriptor(Descriptor& descriptor) {
@@ -364,17 +325,7 @@ bool RecordingProcess::truncate_descriptor(Descriptor& descriptor, uint64_t cell
   Call call =
       start_call(SYS_ftruncate, fmt::format("truncate to {} cells", cell_count), descriptor);
   record_truncation(call, cell_count);
-  const uint64_t refusal_count = get_probe_counter("fuse.write_rollback_refused");
   Result<void> result = truncate_file(descriptor.file, cell_count * kCellBytes);
-  if (get_error(result) == ESTALE && machine_.scheduler.get_current_thread().is_hidden &&
-      get_probe_counter("fuse.write_rollback_refused") != refusal_count &&
-      !mount_.has_failed_since(descriptor.open_instant)) {
-    PROBE("check.excluded_truncation");
-    call.writes.clear();
-    // See check_refused_truncation.
-    call.reads = {{{Kind::kExistence, call.inode_id, kAnyValue}, 0}};
-    result.error().message = kAmbiguousWriteMessage;
-  }
   descriptor.has_unsaved_writes |= result.has_value();
   return finish_call(std::move(call), result, {}, &descriptor);
 }
@@ -420,18 +371,10 @@ bool RecordingProcess::write_cells(Descriptor& descriptor, const CellRange& rang
   for (uint64_t index = 0; index < end_index; ++index) {
     call.writes.push_back({{Kind::kExistence, call.inode_id, index}, 1});
   }
-  const uint64_t refusal_count = get_probe_counter("fuse.ambiguous_write_refused");
   const uint64_t no_space_count = get_probe_counter("client.no_space");
   Result<void> result = write_file(descriptor.file, range.first_index * kCellBytes, data);
-  if (get_error(result) == ESTALE && !is_append &&
-      machine_.scheduler.get_current_thread().is_hidden &&
-      get_probe_counter("fuse.ambiguous_write_refused") != refusal_count) {
-    PROBE("check.excluded_write");
-    result.error().message = kAmbiguousWriteMessage;
-  }
   call.may_be_split =
       get_probe_counter("client.no_space") != no_space_count || mount_.has_failed_since(call.start);
-  record_zeroed_ranges(call, descriptor.file.get_inode());
   descriptor.has_unsaved_writes |= result.has_value();
   return finish_call(std::move(call), result, {}, &descriptor);
 }
@@ -474,9 +417,6 @@ bool RecordingProcess::run_under_lock(const Descriptor& descriptor,
   Call lock = start_call(SYS_flock, "lock", descriptor);
   if (!finish_call(std::move(lock), lock_file(descriptor.file, LOCK_EX), {EINTR}, &descriptor)) {
     return false;
-  }
-  if (machine_.scheduler.get_current_thread().is_hidden) {
-    state_.hidden_lock_handles[descriptor.open_instant] = descriptor.file.handle;
   }
   Call call = start_call(SYS_flock, "locked section", descriptor);
   const bool has_succeeded = section();

@@ -21,10 +21,6 @@ struct SharedState {
   uint64_t last_value = 0;
   uint64_t append_count = 0;
   bool may_lack_space = false;
-  std::set<const Machine*> hidden_removal_machines;  // A hidden thread has called unlink there.
-  // The handles that hidden threads have locked, by the instant of their open. The daemon cannot
-  // tell those threads apart, so all of them on that mount fail once such a lock is lost.
-  std::map<Instant, std::weak_ptr<Handle>> hidden_lock_handles;
 };
 
 struct Descriptor {
@@ -91,14 +87,12 @@ class RecordingProcess {
   bool finish_call(Call call, const Result<Value>& result,
                    std::initializer_list<int> expected_errors = {},
                    const Descriptor* descriptor = nullptr);
-  void record_zeroed_ranges(const Call& call, Inode& inode);
   void record_data(Call& call, uint64_t first_index, std::string_view data);
 
   SimulatedMount& mount_;
   Machine& machine_;
   SharedState& state_;
   bool is_final_ = false;
-  Instant hidden_lock_instant_ = kNever;  // The earliest that concerns the current call.
 };
 
 }  // namespace epochfs::kernel_model

@@ -223,7 +223,7 @@ TEST_F(EventOrder, NoReaderReceivesTheSmallerSizeOfAnUnreachableFile) {
     const RecordingKernel::Refresh refresh = kernel_.refreshes[refresh_index++];
     refresh.on_done(std::nullopt);
     refresh.on_returned();
-    cluster_.run_for(std::chrono::seconds(2));  // The lookup of a temporary name times out.
+    cluster_.run_for(std::chrono::seconds(2));
     reply = send_getattr(*request);
   }
   EXPECT_THAT(reply, FailsWith(std::errc{ESTALE}));

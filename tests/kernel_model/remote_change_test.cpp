@@ -98,36 +98,6 @@ TEST_P(RemoteChange, AnUpdateBeneathTwoRotationsInvalidatesNoDentry) {
   EXPECT_THAT(list_names(), testing::ElementsAre("previous", "current", "previous", "current"));
 }
 
-// The append lies between the GETXATTR and the SETATTR of the truncation.
-TEST_P(RemoteChange, AHiddenThreadTruncatesToARecentSizeBesideAnAppend) {
-  ASSERT_OK(remote_.create_file("/d/file", "a"));
-  start_thread([&] { file_ = open_file(machine_, "d/file", O_WRONLY).value(); });
-  join_thread();
-  std::set<int> error_numbers;
-  for (Duration delay = 0ms; delay < 400ms; delay += 20ms) {
-    start_thread([&] { ASSERT_OK(truncate_file(file_, 1)); });
-    join_thread();
-    ASSERT_OK(remote_.write_file("/d/file", 1, "b"));
-    Thread& thread = start_thread([&] {
-      if (const Result<void> result = truncate_file(file_, 3); !result) {
-        error_numbers.insert(static_cast<int>(result.error().code));
-      }
-    });
-    thread.is_hidden = true;
-    thread.scheduling_delay = 40ms;
-    cluster_.run_for(delay);
-    for (const uint64_t offset : {2, 3}) {
-      EXPECT_TRUE(remote_.write_file("/d/file", offset, "c"));
-      machine_.scheduler.start_thread("fstat", [&] { EXPECT_TRUE(stat_file(file_)); });
-      cluster_.run_for(5ms);
-    }
-    join_thread();
-    cluster_.run_for(1s);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(error_numbers, testing::IsEmpty()) << "bug 420",
-                          fmt::format("{{ {} }}", ESTALE));
-}
-
 INSTANTIATE_TEST_SUITE_P(KernelVersions, RemoteChange,
                          testing::Values(kExpireOnlyVersion, kPruneVersion));
 

@@ -25,11 +25,8 @@ using namespace std::chrono_literals;
 constexpr Duration kSchedulingDelay = 40ms;
 constexpr int kRoundCount = 24;  // Each starts the remote rename half a kSchedulingDelay later.
 
-// What the daemon can read in /proc about the caller.
-enum class Visibility : uint8_t { kStack, kSystemCall, kThreadId, kNothing };
-
-// The parameters are the kernel version, the visibility, and whether names are cached.
-class RenameRace : public testing::TestWithParam<std::tuple<int, Visibility, bool>> {
+// The parameters are the kernel version and whether names are cached.
+class RenameRace : public testing::TestWithParam<std::tuple<int, bool>> {
  protected:
   void SetUp() override { ASSERT_OK(remote_.create_directory("/d/other")); }
 
@@ -48,12 +45,8 @@ class RenameRace : public testing::TestWithParam<std::tuple<int, Visibility, boo
     is_thread_running_ = true;
     machine_.scheduler.start_thread("program", [=, this] {
       Thread& thread = machine_.scheduler.get_current_thread();
-      const auto visibility = std::get<Visibility>(GetParam());
       thread.scheduling_delay = scheduling_delay;
-      thread.has_visible_stack = visibility == Visibility::kStack;
-      thread.is_hidden = visibility == Visibility::kNothing;
-      thread.system_call =
-          visibility == Visibility::kThreadId ? "" : fmt::format("{} 0 0 0 0 0", call_number);
+      thread.system_call = fmt::format("{} 0 0 0 0 0", call_number);
       body();
       is_thread_running_ = false;
     });
@@ -115,7 +108,7 @@ class RenameRace : public testing::TestWithParam<std::tuple<int, Visibility, boo
   void move_from_locked_directory() {
     read_link_count("d/other/source");
     ASSERT_OK(remote_.set_attributes("/d/other/source", {.mode = S_IRWXU}));
-    read_link_count("d/other/source");  // A revalidation by a hidden thread gets no timeout.
+    read_link_count("d/other/source");
     machine_.scheduler.start_thread("lock holder", [this] {
       const DentryPointer directory = walk_path(machine_, "d/other", /*is_forced=*/false).value();
       const Semaphore::Guard lock(machine_.scheduler, directory->inode->lock, true);
@@ -375,13 +368,7 @@ TEST_P(SecondMove, RenameSucceeds) {
   const auto attempt = [&](bool is_forced) {
     return attempt_rename(machine_, "d/moving", "d/other/target", 0, is_forced);
   };
-  if (std::get<Visibility>(GetParam()) == Visibility::kStack) {
-    check_second_move(SYS_renameat2, attempt);
-  } else {  // The first attempt gets a placeholder, and so needs no restart.
-    create_moved_directory();
-    start_thread(SYS_renameat2, 0ms, [&] { ASSERT_OK(attempt(/*is_forced=*/false)); });
-    join_thread();
-  }
+  check_second_move(SYS_renameat2, attempt);
   EXPECT_EQ(read_link_count("d/moving"), 0);
   EXPECT_EQ(read_link_count("d/other/target/file"), 1);
 }
@@ -420,16 +407,13 @@ TEST_P(SecondMove, OnlyTheRestartMissesADirectoryThatReturnsAfterItsPermissionCh
 
 INSTANTIATE_TEST_SUITE_P(Callers, SecondMove,
                          testing::Combine(testing::Values(kOldestVersion, kPruneVersion),
-                                          testing::Values(Visibility::kStack,
-                                                          Visibility::kSystemCall),
+
                                           testing::Values(false)));
 
-INSTANTIATE_TEST_SUITE_P(
-    Callers, RenameRace,
-    testing::Combine(testing::Values(kOldestVersion, kPruneVersion),
-                     testing::Values(Visibility::kStack, Visibility::kSystemCall,
-                                     Visibility::kThreadId, Visibility::kNothing),
-                     testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(Callers, RenameRace,
+                         testing::Combine(testing::Values(kOldestVersion, kPruneVersion),
+
+                                          testing::Bool()));
 
 }  // namespace
 }  // namespace epochfs::kernel_model

@@ -56,7 +56,7 @@ SimulatedMount::SimulatedMount(SimulatedCluster& cluster, uint32_t index,
       index_(index),
       history_(history),
       machine_(world_, index, options.kernel_version, options.scheduler),
-      notifier_(machine_, options.is_daemon_root),
+      notifier_(machine_),
       runtime_(std::make_unique<DaemonRuntime>()),
       channel_(fuse::FuseChannel::create(nullptr, {}, {}).value()),
       adapter_(std::make_unique<fuse::FuseAdapter>(

@@ -16,7 +16,6 @@ namespace epochfs::kernel_model {
 struct MountOptions {
   uint32_t site_index = 0;
   int kernel_version = kOldestVersion;
-  bool is_daemon_root = true;
   SchedulerOptions scheduler;
   fuse::CoherenceOptions coherence;
   Duration reclaim_interval{};  // The mean time between the runs of the flusher and the shrinker.
@@ -49,7 +48,6 @@ class SimulatedMount {
   // README.md names these cases.
   [[nodiscard]] bool may_have_stale_caches(Instant start, bool is_mapping);
 
-  [[nodiscard]] bool is_daemon_root() const { return notifier_.is_root(); }
   [[nodiscard]] bool is_read_only() const {
     return !adapter_->get_options().coherence.has_open_requests;
   }

@@ -140,12 +140,12 @@ void SimulatedNotifier::raise_size(InodeId inode_id, uint64_t size_bytes, Task o
   });
 }
 
-void SimulatedNotifier::refresh_attributes(InodeId inode_id, pid_t thread_id,
+void SimulatedNotifier::refresh_attributes(InodeId inode_id, pid_t /*thread_id*/,
                                            const fuse::KernelAttributes& expected,
                                            AttributeCallback on_done, Task on_returned) {
   start_job(fmt::format("refresh_attributes({:x})", inode_id), [=, this]() -> Task {
     const auto has_returned = std::make_shared<bool>(true);
-    const auto attributes = read_after_refresh(inode_id, thread_id, expected, has_returned);
+    const auto attributes = read_after_refresh(inode_id, expected, has_returned);
     return [=, this] {
       on_done(attributes);
       if (*has_returned) {
@@ -160,22 +160,12 @@ void SimulatedNotifier::refresh_attributes(InodeId inode_id, pid_t thread_id,
   });
 }
 
-// open_by_handle_at needs a descriptor of the root, and finds only an instantiated inode. Without
-// root, the daemon reaches only its own descriptors and those of the caller.
+// open_by_handle_at needs a descriptor of the root, and finds only an instantiated inode.
 std::optional<fuse::KernelAttributes> SimulatedNotifier::read_after_refresh(
-    InodeId inode_id, pid_t thread_id, const fuse::KernelAttributes& expected,
+    InodeId inode_id, const fuse::KernelAttributes& expected,
     const std::shared_ptr<bool>& has_returned) {
-  const auto has_inode = [&](const DentryPointer& dentry) {
-    return dentry && dentry->inode->id == inode_id;
-  };
-  if (is_root_) {
-    std::ignore = check_access(machine_, "", R_OK);
-    enter_kernel();
-  } else if (const Thread* thread = find_thread(thread_id);
-             inode_id != kRootInodeId && std::ranges::none_of(open_dentries_, has_inode) &&
-             (thread == nullptr || !thread->open_inode_ids.contains(inode_id))) {
-    return std::nullopt;
-  }
+  std::ignore = check_access(machine_, "", R_OK);
+  enter_kernel();
   const InodePointer inode = find_inode(machine_, inode_id);
   if (!inode) {
     return std::nullopt;
@@ -185,8 +175,7 @@ std::optional<fuse::KernelAttributes> SimulatedNotifier::read_after_refresh(
   }
   const struct stat initial = inode->attributes;
   *has_returned = false;
-  start_job("force_sync", [this, inode, has_returned]() -> Task {
-    machine_.scheduler.get_current_thread().has_visible_stack = is_root_;
+  start_job("force_sync", [inode, has_returned]() -> Task {
     std::ignore = fetch_attributes(*inode);
     *has_returned = true;
     return nullptr;
@@ -256,8 +245,7 @@ bool SimulatedNotifier::is_own_thread(pid_t thread_id) const {
 
 bool SimulatedNotifier::is_checking_permission(pid_t thread_id) const {
   const Thread* thread = find_thread(thread_id);
-  return thread != nullptr && !thread->is_runnable && thread->is_checking_permission &&
-         (is_root_ || !thread->system_call.starts_with(std::to_string(SYS_statx)));
+  return thread != nullptr && !thread->is_runnable && thread->is_checking_permission;
 }
 
 fuse::SystemCall SimulatedNotifier::read_system_call(pid_t thread_id) const {
@@ -289,7 +277,7 @@ void SimulatedNotifier::enter_kernel() {
 void SimulatedNotifier::wait_for_threads(const std::vector<pid_t>& thread_ids) {
   machine_.connection.wait_for_replies();
   for (const pid_t thread_id : thread_ids == std::vector{fuse::kAllThreads}
-                                   ? machine_.scheduler.list_visible_threads()
+                                   ? machine_.scheduler.list_thread_ids()
                                    : thread_ids) {
     if (const Thread* thread = find_thread(thread_id); thread != nullptr && thread->is_runnable) {
       PROBE("kernel.daemon_waited_for_thread");

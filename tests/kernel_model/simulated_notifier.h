@@ -16,11 +16,10 @@ namespace epochfs::kernel_model {
 // effect has its own thread.
 class SimulatedNotifier final : public fuse::Kernel {
  public:
-  SimulatedNotifier(Machine& machine, bool is_root) : machine_(machine), is_root_(is_root) {}
+  explicit SimulatedNotifier(Machine& machine) : machine_(machine) {}
 
   // Must precede the first effect.
   void attach_process(SimulatedProcess& process) { process_ = &process; }
-  [[nodiscard]] bool is_root() const { return is_root_; }
   [[nodiscard]] bool has_jobs() const { return job_count_ != 0; }
 
   void invalidate_inode(InodeId inode_id) override;
@@ -55,11 +54,10 @@ class SimulatedNotifier final : public fuse::Kernel {
   Result<DentryPointer> open_path(const std::string& path);
   void wait_for_threads(const std::vector<pid_t>& thread_ids);
   std::optional<fuse::KernelAttributes> read_after_refresh(
-      InodeId inode_id, pid_t thread_id, const fuse::KernelAttributes& expected,
+      InodeId inode_id, const fuse::KernelAttributes& expected,
       const std::shared_ptr<bool>& has_returned);
 
   Machine& machine_;
-  bool is_root_;
   SimulatedProcess* process_ = nullptr;
   uint64_t job_count_ = 0;
   std::list<DentryPointer> open_dentries_;  // Null if the lookup has failed.

@@ -43,8 +43,6 @@ struct KernelInode {
   ByteRange outdated_sizes;      // Contains those of these sizes that another client has replaced.
   uint64_t access_sequence = 0;  // Of the last request before its permissions or ACL changed.
   uint64_t acl_sequence = 0;     // The same for its ACL, owner or group.
-  // The size in the reply to a truncation by an unknown thread, until a refresh has found it.
-  std::optional<uint64_t> unapplied_size_bytes;
   uint32_t acl_hash = 0;
   uint32_t reported_link_count = 0;  // The kernel subtracts the links that it has removed since.
   uint32_t notification_count = 0;   // Changes at the start and the end of each INVAL_INODE.

@@ -48,11 +48,6 @@ enum class SystemCallKind : uint8_t {
   kUnknown,          // The thread has exited or may not be inspected.
   kPathWalk,         // It holds no lock, and may use a dentry of the directory next.
   kOutsidePathWalk,  // It may hold the lock of the directory, and starts no lookup in it.
-  // Either of the last two, in a call that adds or removes an entry. The kernel restarts it once if
-  // the request fails with ESTALE.
-  kEntryMutation,
-  // The same for a call that changes attributes. Its restart revalidates every dentry on the path.
-  kAttributeMutation,
 };
 
 // What a system call that requests the capabilities of a file does to its data.
@@ -67,8 +62,7 @@ struct SystemCall {
   uint64_t write_bytes = 0;  // The count of a write or pwrite.
   bool is_faulting = false;  // Its stack shows a page fault.
   bool is_punching_pages = false;  // Its stack shows the truncate_pagecache_range of a fallocate.
-  bool may_punch_pages = false;  // Its stack is unreadable, and it sleeps on a page in a fallocate.
-  bool may_rename = false;       // It may be looking up the source or the target of a rename.
+  bool may_rename = false;         // It may be looking up the source or the target of a rename.
   // It may be looking up the new name of a mkdir, mknod, symlink, link or bind. The kernel does not
   // restart it if that lookup fails.
   bool may_create_entry = false;
@@ -82,10 +76,6 @@ struct SystemCall {
   std::optional<InodeId> source_id;  // The inode number of the file that it reads, if known.
   std::string registers;             // Identifies the call across its restart.
 
-  // Whether it may be in its path walk, or may hold the lock of a directory.
-  [[nodiscard]] bool may_hold_lock() const {
-    return kind == SystemCallKind::kEntryMutation || kind == SystemCallKind::kAttributeMutation;
-  }
   friend bool operator==(const SystemCall&, const SystemCall&) = default;
 };
 
@@ -151,7 +141,7 @@ class Kernel {
                                   Task on_returned) = 0;
 
   // Looks up `path`, which is relative to the root of the mount, until the result is not ESTALE.
-  // `found_id` is 0 after an error. refresh_attributes can reach the inode until `close_path` runs.
+  // `found_id` is 0 after an error. The inode stays open until `close_path` runs.
   virtual void look_up_path(std::string path, PathCallback on_done) = 0;
   // `on_done` receives those path arguments of `call` that the daemon can read.
   virtual void read_arguments(const SystemCall& call, PathListCallback on_done) = 0;

@@ -60,7 +60,7 @@ Result<bool> Coherence::can_use_placeholder(Request& request, const SystemCall& 
 Result<bool> Coherence::is_restarted_change(Request& request, InodeId parent_id,
                                             std::string_view name, const client::InodeView& child) {
   const auto restart = restarted_calls_.find(request.thread_id);
-  if (restart == restarted_calls_.end() || request.thread_id == 0) {
+  if (restart == restarted_calls_.end()) {
     return false;
   }
   ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
@@ -92,8 +92,7 @@ Result<EntryReply> Coherence::make_moved_entry(Request& request, InodeId parent_
   ASSIGN_OR_RETURN(const bool is_placeholder_usable, can_use_placeholder(request, call, name));
   const bool is_known = call.kind != SystemCallKind::kUnknown;
   // If the daemon cannot tell a restart from a holder of the parent's lock, no fence may hold it.
-  const bool is_unrestartable =
-      is_placeholder_usable && (call.may_create_entry || call.may_hold_lock());
+  const bool is_unrestartable = is_placeholder_usable && call.may_create_entry;
   if (is_unrestartable ||
       (is_known && !claim_restart(request, call.registers) && is_placeholder_usable)) {
     PROBE("fuse.moved_directory_placeholder");
@@ -244,13 +243,11 @@ void Coherence::repeat_lookups(InodeId parent_id, const SystemCall& call) {
 void Coherence::raise_move_fence(InodeId directory_id) {
   invalidate_attributes(directory_id);
   raise_fence(directory_id);
-  ++activities_.at(directory_id).move_count;
   ++own_call_count_;
 }
 
 void Coherence::lower_move_fence(InodeId directory_id) {
   --own_call_count_;
-  --activities_.at(directory_id).move_count;
   lower_fence(directory_id);
 }
 

@@ -5,8 +5,6 @@
 // takes no lock. So while every reply gives them no timeout, each use of the directory sends a
 // GETATTR, and postponing that GETATTR postpones the use. The directory is then fenced.
 
-#include <absl/strings/str_split.h>
-
 #include <algorithm>
 #include <cerrno>
 #include <chrono>
@@ -23,8 +21,6 @@ namespace {
 constexpr Duration kContentionDuration = std::chrono::seconds(10);
 // Covers the rounding of the kernel's timeouts.
 constexpr Duration kFenceMargin = std::chrono::seconds(1);
-// After this long, the holder of the lock that a fence needs is presumed to wait at a fence.
-constexpr Duration kFenceStallTimeout = std::chrono::seconds(1);
 // Threads that have exited leave their restarted call behind.
 constexpr size_t kCallsPerSweep = 1024;
 
@@ -54,19 +50,14 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
   if (child && child->inode_id == root_id_) {
     return make_error(std::errc{ELOOP}, "name={:?} is the root of the mount", name);
   }
-  if (restarted_calls_.contains(request.thread_id)) {
-    restarted_lookups_[request.thread_id] = {std::string(name), child.has_value()};
-  }
   if (child) {
     RETURN_IF_ERROR(follow_threads(request, find_unlinking_threads(request, child->inode_id)));
   }
   if (readable_placeholders_.contains(parent_id)) {
     return child ? make_placeholder(*child, /*is_readable=*/true) : EntryReply();
   }
-  if (request.thread_id != 0) {
-    for (const RecalledNames::iterator recalled : find_recalled_names(parent_id, name)) {
-      recalled->second.updated_thread_ids.insert(request.thread_id);
-    }
+  for (const RecalledNames::iterator recalled : find_recalled_names(parent_id, name)) {
+    recalled->second.updated_thread_ids.insert(request.thread_id);
   }
   if (!child) {
     return make_entry(request, parent_id, name, std::nullopt);
@@ -100,12 +91,9 @@ bool Coherence::claim_restart(Request& request, const std::string& registers) {
   if (!restarted_calls_.contains(request.thread_id) &&
       (restarted_calls_.size() + 1) % kCallsPerSweep == 0) {
     // Reading the system call of a thread in execve would wait for the reply to its FLUSH.
-    absl::erase_if(restarted_calls_, [](const auto& call) {
-      return call.first != 0 && !read_thread_status(call.first);
-    });
+    absl::erase_if(restarted_calls_,
+                   [](const auto& call) { return !read_thread_status(call.first); });
   }
-  absl::erase_if(restarted_lookups_,
-                 [this](const auto& lookup) { return !restarted_calls_.contains(lookup.first); });
   const auto [entry, is_new] = restarted_calls_.try_emplace(request.thread_id);
   request.has_claimed_restart = true;
   return std::exchange(entry->second, registers) != registers || is_new;
@@ -142,9 +130,7 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
                                  const std::optional<client::InodeView>& child) {
   const Duration lease_timeout = begin_lease_timeout();
   const auto contention_end_time = contention_end_times_.find(parent_id);
-  // The expiry of a name can need a fence, at which a hidden holder of the lock would wait.
-  bool is_cached = lease_timeout > Duration::zero() && request.thread_id != 0 &&
-                   !has_uncertain_access(parent_id) &&
+  bool is_cached = lease_timeout > Duration::zero() && !has_uncertain_access(parent_id) &&
                    (contention_end_time == contention_end_times_.end() ||
                     contention_end_time->second <= runtime_.get_time());
   EntryReply reply{.child = child};
@@ -169,16 +155,13 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
       // Further such lookups must not keep an open waiting.
       is_cached = revalidated_files_[child->inode_id] == 0;
     }
-    // An invalidation misses an inode that an unknown thread has yet to instantiate.
-    const bool may_be_missed = request.thread_id == 0 && inode.lookup_count == 1;
-    reply.attribute_timeout =
-        choose_attribute_timeout(request, *child, may_be_missed ? Duration::zero() : lease_timeout);
+    reply.attribute_timeout = choose_attribute_timeout(request, *child, lease_timeout);
   }
   if (request.kind != RequestKind::kListing) {
     record_reply(request, parent_id, child ? child->inode_id : 0, has_changed);
   }
   if (request.kind == RequestKind::kMutation) {
-    record_entry_change(request, parent_id);
+    record_implicit_change(request, parent_id);
   }
   max_entry_timeout_ = std::max(max_entry_timeout_, lease_timeout);
   if (is_cached) {
@@ -208,26 +191,8 @@ void Coherence::record_listing(const Request& request, InodeId directory_id) {
   record_reply(request, directory_id, 0);
 }
 
-void Coherence::record_entry_change(const Request& request, InodeId directory_id) {
-  record_implicit_change(request, directory_id);
-  if (request.thread_id == 0) {
-    if (const auto end_time = contention_end_times_.find(directory_id);
-        end_time != contention_end_times_.end()) {
-      end_time->second = runtime_.get_time() + kContentionDuration;
-    }
-    const auto change = hidden_entry_changes_.emplace(directory_id, false);
-    const Task on_applied = [this, change] {
-      if (change->second) {
-        lower_move_fence(change->first);
-      }
-      hidden_entry_changes_.erase(change);
-    };
-    run_after_directory_lock(directory_id, {on_applied});
-  }
-}
-
 void Coherence::record_removal(const Request& request, InodeId parent_id, std::string_view name) {
-  record_entry_change(request, parent_id);
+  record_implicit_change(request, parent_id);
   record_replaced_dentry(parent_id, name);
   const InodeId child_id = inodes_.remove_name(parent_id, name);
   unlinked_ids_[request.thread_id] = child_id;
@@ -245,8 +210,8 @@ void Coherence::record_rename(const Request& request, InodeId source_parent_id,
   if (target_id != 0 && !is_exchange) {
     unlinked_ids_[request.thread_id] = target_id;
   }
-  record_entry_change(request, source_parent_id);
-  record_entry_change(request, target_parent_id);
+  record_implicit_change(request, source_parent_id);
+  record_implicit_change(request, target_parent_id);
   for (const InodeId child_id : {source_id, target_id}) {
     record_implicit_change(request, child_id);
     record_link_change(child_id);
@@ -258,10 +223,6 @@ void Coherence::record_rename(const Request& request, InodeId source_parent_id,
                                      std::string_view new_name) {
     const KernelInode* old_parent = inodes_.find_inode(old_parent_id);
     const Activity* activity = find_activity(old_parent_id);
-    if (request.thread_id == 0 && !is_expiring_stale_names(old_parent_id) &&
-        (activity == nullptr || activity->fence_count == activity->move_count)) {
-      return;  // No expiry is pending, and the next hidden holder of the lock would wait.
-    }
     if ((old_parent != nullptr && invalidations_.contains(old_parent->invalidation_id)) ||
         (activity != nullptr && activity->fence_count != 0)) {
       fence_directory(new_parent_id, {std::string(new_name)});
@@ -274,8 +235,7 @@ void Coherence::record_rename(const Request& request, InodeId source_parent_id,
 }
 
 // A GETATTR for a fenced directory may also come from the holder of the lock that the expiry needs.
-// So only path walks wait. A caller that may be either is restarted, which releases the lock. If a
-// caller cannot be inspected, it waits, at most until the stale dentries have timed out.
+// So only path walks wait, at most until the stale dentries have timed out.
 Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
   Activity& activity = activities_.at(directory_id);
   const std::vector<SystemCall>& repeated_calls = activity.repeated_calls;
@@ -287,7 +247,6 @@ Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
   SystemCall call;
   if (!request.is_classified) {
     ASSIGN_OR_RETURN(call, read_system_call(request));
-    request.has_unknown_call = call.kind == SystemCallKind::kUnknown;
   }
   if (call.kind == SystemCallKind::kPathWalk && std::ranges::count(repeated_calls, call) != 0) {
     return postpone_request(request, activity.waiters);  // No timeout moves a dentry.
@@ -296,84 +255,12 @@ Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
   if (poll_clock_ >= activity.fence_end_time && activity.untimed_fence_count == 0) {
     return {};
   }
-  if (call.kind == SystemCallKind::kUnknown) {
-    return wait_at_fence(request, activity);
-  }
-  const bool is_revalidating = std::erase(activity.revalidating_thread_ids, request.thread_id) != 0;
-  if (call.may_hold_lock()) {
-    if (claim_restart(request, call.registers)) {
-      if (activity.fence_count == activity.move_count) {
-        restarted_calls_.erase(request.thread_id);
-        return {};  // No name is stale, so the call keeps its restart.
-      }
-      PROBE("fuse.system_call_restart");
-      if (call.kind == SystemCallKind::kAttributeMutation) {
-        activity.revalidating_thread_ids.push_back(request.thread_id);
-      }
-      return make_error(std::errc{ESTALE}, "directory_id={} is fenced", directory_id);
-    }
-    // A restarted entry mutation walks its path again without the lock, and may wait there.
-    request.has_passed_fence = is_revalidating;
-  }
-  if (request.has_passed_fence || call.kind == SystemCallKind::kOutsidePathWalk) {
+  if (call.kind == SystemCallKind::kOutsidePathWalk) {
     PROBE("fuse.fence_passed");
     request.has_passed_fence = true;
     return {};
   }
-  return wait_at_fence(request, activity);
-}
-
-// If only requests at fences wait for long, one of them holds the lock. The restart of an unknown
-// call releases it. Each thread is restarted once, because a second ESTALE could reach the program.
-// Hidden threads cannot be told apart, so they wait.
-Result<void> Coherence::wait_at_fence(Request& request, Activity& activity) {
-  hold_request(request);
-  hold_start_times_.erase(request.arrival_sequence);
-  if (!request.stall_start_time ||
-      (!hold_start_times_.empty() &&
-       poll_clock_ >= hold_start_times_.begin()->second + kFenceStallTimeout / 4)) {
-    request.stall_start_time = poll_clock_;
-  }
-  if (poll_clock_ < *request.stall_start_time + kFenceStallTimeout) {
-    return poll_request(request);
-  }
-  if (!request.has_unknown_call) {
-    ASSIGN_OR_RETURN(request.has_passed_fence, has_looked_up_last_name(request));
-    request.stall_start_time = poll_clock_;
-    return request.has_passed_fence ? Result<void>() : poll_request(request);
-  }
-  if (activity.fence_count == activity.move_count) {
-    request.has_passed_fence = true;  // No name is stale.
-    return {};
-  }
-  if (request.thread_id == 0 || restarted_calls_.contains(request.thread_id) ||
-      std::ranges::count(activity.restarted_thread_ids, request.thread_id) != 0) {
-    return poll_request(request);
-  }
-  activity.restarted_thread_ids.push_back(request.thread_id);
-  return make_error(std::errc{ESTALE}, "thread_id={} may block a fence", request.thread_id);
-}
-
-// A restarted entry mutation looks up its last name under the lock, and then checks the directory.
-Result<bool> Coherence::has_looked_up_last_name(Request& request) {
-  if (!restarted_lookups_.contains(request.thread_id)) {
-    return false;
-  }
-  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
-  ASSIGN_OR_RETURN(const std::vector<std::string> paths, read_paths(request, call));
-  if (call.kind != SystemCallKind::kEntryMutation || paths.empty()) {
-    return false;
-  }
-  const auto& [name, is_found] = restarted_lookups_.at(request.thread_id);
-  const std::vector<std::string> names = absl::StrSplit(paths.back(), '/', absl::SkipEmpty());
-  const bool is_removal = call.accepts_placeholder && !call.may_create_entry;
-  return !names.empty() && names.back() == name && (call.may_rename || is_found == is_removal);
-}
-
-void Coherence::end_fence_wait(Request& request) {
-  if (std::exchange(request.stall_start_time, std::nullopt)) {
-    hold_start_times_.emplace(request.arrival_sequence, poll_clock_);
-  }
+  return poll_request(request);
 }
 
 // The attributes of the directory must be invalid in the kernel.
@@ -426,7 +313,7 @@ void Coherence::fence_directory(InodeId directory_id, std::vector<std::string> n
 }
 
 // may_linkat uses the kernel's mode even while it is invalid, so the next path walk must update it.
-// No name is stale, so the fence ends early if a hidden holder of the directory's lock waits at it.
+// No name is stale, so a walk waits at the fence for at most kFenceMargin.
 void Coherence::record_cleared_mode_bits(InodeId inode_id) {
   invalidate_attributes(inode_id);
   NamesByDirectory names;

@@ -15,7 +15,6 @@ constexpr Duration kMaxPreemptionDuration = std::chrono::seconds(10);
 // These bound the memory while a request waits for long. A lost record only repeats a check.
 constexpr uint64_t kChecksPerSweep = 32768;
 constexpr size_t kMaxSearchedIdCount = 4096;
-constexpr RecalledAncestors::CallerId kHiddenRootId{0, 0};
 constexpr size_t kMaxAclBytes = 132;  // 16 entries.
 constexpr char kHashPrefix = '#';     // An ACL starts with its version.
 
@@ -88,15 +87,6 @@ std::vector<RecalledAncestors::FormerState> RecalledAncestors::list_former_state
                                          : directory->second.former_states;
 }
 
-std::vector<RecalledAncestors::FormerState> RecalledAncestors::list_unchecked_states(
-    InodeId directory_id, CallerId caller_id, uint64_t arrival_sequence) const {
-  std::vector<FormerState> states = list_former_states(directory_id);
-  std::erase_if(states, [&](const FormerState& state) {
-    return caller_id == kHiddenRootId && arrival_sequence > state.hidden_root_sequence;
-  });
-  return states;
-}
-
 void RecalledAncestors::record_idle_time(TimePoint time) {
   if (time >= idle_time_ + kMaxPreemptionDuration) {
     idle_time_ = time;
@@ -142,11 +132,6 @@ void RecalledAncestors::record_check(InodeId directory_id, CallerId caller_id, u
     return;
   }
   directory->second.wait_sequences.erase(caller_id);
-  if (caller_id == kHiddenRootId) {
-    for (FormerState& state : directory->second.former_states) {
-      state.hidden_root_sequence = sequence;
-    }
-  }
   if (directory->second.checks.insert_or_assign(caller_id, Check{sequence}).second &&
       ++check_count_ % kChecksPerSweep == 0) {
     for (auto& entry : directories_) {

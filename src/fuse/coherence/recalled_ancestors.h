@@ -23,7 +23,7 @@ namespace epochfs::fuse {
 // each caller counts as such a walk until it has been checked. Not thread-safe.
 class RecalledAncestors {
  public:
-  // A thread id and a user id. Threads that the daemon cannot see all have the thread id 0.
+  // A thread id and a user id.
   using CallerId = std::pair<pid_t, uint32_t>;
 
   // What a walk may have seen of a directory.
@@ -35,8 +35,6 @@ class RecalledAncestors {
     KernelAttributes attributes;
     std::string acl_value;         // Empty without an access ACL. Only the hash of a large one.
     uint64_t recall_sequence = 0;  // Of the last recall of this state.
-    // The argument of the last record_check for a hidden user 0 since that recall.
-    uint64_t hidden_root_sequence = UINT64_MAX;
   };
 
   // A call that was restarted. It then trusts no dentry, so its lookups show its whole walk.
@@ -63,11 +61,6 @@ class RecalledAncestors {
   void add_directory(InodeId directory_id, InodeId parent_id, const KernelAttributes& attributes,
                      uint64_t sequence);
   [[nodiscard]] std::vector<FormerState> list_former_states(InodeId directory_id) const;
-  // Returns those of these states with which a request must be compared. A hidden user 0 has
-  // restarted for a state once it has been checked, and no later recall restarts it for that again.
-  [[nodiscard]] std::vector<FormerState> list_unchecked_states(InodeId directory_id,
-                                                               CallerId caller_id,
-                                                               uint64_t arrival_sequence) const;
   // Reports that no request waits. A walk that starts before such a time ends soon after it, or
   // sends a request.
   void record_idle_time(TimePoint time);

@@ -126,7 +126,6 @@ Result<void> Coherence::advance_access_update(AccessUpdate& update, client::Oper
     }
   }
   ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
-  RETURN_IF_ERROR(open_unreachable_inode(update, inode_id));
   return confirm_attributes(update, view);
 }
 

@@ -64,8 +64,7 @@ Result<std::optional<ClosedAncestor>> find_closing_change(const FuseRequest& req
       ancestor_id != kRootInodeId && !access->parent_ids().empty();
   std::optional<ClosedAncestor> closed;
   for (const RecalledAncestors::FormerState& former :
-       get_recalled_ancestors(request).list_unchecked_states(ancestor_id, get_caller_id(request),
-                                                             request.arrival_sequence)) {
+       get_recalled_ancestors(request).list_former_states(ancestor_id)) {
     const bool has_moved = has_parent && former.parent_id != access->parent_ids(0);
     if (may_have_lost_search(request.caller, former.make_access(access), *access)) {
       return ClosedAncestor{ancestor, /*is_moved=*/false,

@@ -92,7 +92,7 @@ Result<void> find_buffers(const DirectReadPointer& read, FuseRequest& request,
 }  // namespace
 
 void reply_to_direct_read(const FuseRequest& request, std::string data) {
-  if (data.empty() || request.thread_id == 0) {
+  if (data.empty()) {
     fuse_reply_buf(request.handle, data.data(), data.size());
     return;
   }

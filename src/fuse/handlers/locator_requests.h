@@ -19,7 +19,7 @@ namespace epochfs::fuse {
          !operation.peek_attributes(directory_id);
 }
 
-// The timeout of the dentry and the attributes of kPrivateDirectoryId.
+// The timeout of the dentry of kUnreachableDirectoryId.
 inline constexpr double kPrivateDirectoryTimeoutSeconds = 1e6;
 
 // Without group bits in the mode, the kernel requests no ACL.
@@ -28,8 +28,6 @@ inline constexpr double kPrivateDirectoryTimeoutSeconds = 1e6;
   attributes.st_ino = directory_id;
   attributes.st_mode = S_IFDIR | S_IXUSR | S_IXOTH;
   attributes.st_nlink = 1;
-  attributes.st_uid = geteuid();
-  attributes.st_gid = getegid();
   return attributes;
 }
 

@@ -202,10 +202,7 @@ Result<void> reply_to_temporary_name(const FuseRequest& request, InodeId inode_i
   }
   FuseAdapter& adapter = get_adapter(request.handle);
   fuse_entry_param entry{.ino = adapter.get_channel().get_node_id(inode_id)};
-  if (inode_id == kPrivateDirectoryId) {
-    entry.attr = make_private_directory_attributes(inode_id);
-    entry.attr_timeout = entry.entry_timeout = kPrivateDirectoryTimeoutSeconds;
-  } else if (inode_id == kUnreachableDirectoryId) {
+  if (inode_id == kUnreachableDirectoryId) {
     entry.attr = make_private_directory_attributes(inode_id);
     entry.entry_timeout = kPrivateDirectoryTimeoutSeconds;
   } else {

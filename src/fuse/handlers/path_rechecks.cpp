@@ -185,14 +185,6 @@ void record_check(const FuseRequest& request, InodeId ancestor_id) {
       get_adapter(request.handle).get_runner().get_last_held_sequence());
 }
 
-// The step of one hidden thread proves nothing for another. But user 0 would restart beneath each
-// directory that only its capabilities let it search.
-void record_walk_step(const FuseRequest& request, InodeId directory_id) {
-  if (request.thread_id != 0 || request.caller.is_root()) {
-    record_check(request, directory_id);
-  }
-}
-
 std::vector<PassedAncestor> find_object_ancestors(const FuseRequest& request, InodeId inode_id) {
   if (get_recalled_ancestors(request).is_empty()) {
     return {};
@@ -326,12 +318,11 @@ void record_lookup_step(const FuseRequest& request, InodeId parent_id, std::stri
   if (recalled.is_empty() || !child) {
     return;
   }
-  // The revalidation by one hidden thread could be taken for the second LOOKUP of another.
-  if (old_child_id != 0 && old_child_id != child->inode_id && request.thread_id != 0) {
+  if (old_child_id != 0 && old_child_id != child->inode_id) {
     recalled.add_walk(get_caller_id(request)).replaced_key =
         Key{parent_id, get_entry_position(name)};
   }
-  record_walk_step(request, child->inode_id);
+  record_check(request, child->inode_id);
 }
 
 void record_permission_step(const FuseRequest& request, const client::InodeView& inode) {
@@ -341,7 +332,7 @@ void record_permission_step(const FuseRequest& request, const client::InodeView&
   };
   if (!recalled.is_empty() &&
       std::ranges::all_of(recalled.list_former_states(inode.inode_id), has_same_parent)) {
-    record_walk_step(request, inode.inode_id);
+    record_check(request, inode.inode_id);
   }
 }
 

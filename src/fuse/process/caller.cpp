@@ -137,10 +137,6 @@ bool Caller::may_keep_set_group_id(const proto::Access& access) const {
 }
 
 bool Caller::has_capability(int capability) const {
-  return thread_id_ != 0 && may_have_capability(capability);
-}
-
-bool Caller::may_have_capability(int capability) const {
   const UserNamespace* scope = find_capability_scope(capability);
   return scope != nullptr && scope->is_own;
 }

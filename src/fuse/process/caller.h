@@ -56,12 +56,9 @@ class Caller {
   [[nodiscard]] tl::unexpected<Error> make_unconfirmed_error() const;
   [[nodiscard]] bool is_owner(const proto::Access& access) const;
   // Whether the thread has the capability in the user namespace of this process.
-  // The two differ for user 0 outside its PID namespace.
   [[nodiscard]] bool has_capability(int capability) const;
-  [[nodiscard]] bool may_have_capability(int capability) const;
   [[nodiscard]] bool may_search_all_directories() const;
-  // False if the thread is in another PID namespace, or if the kernel acts for it with other
-  // credentials, as overlayfs does.
+  // False if the kernel acts for the thread with other credentials, as overlayfs does.
   [[nodiscard]] bool is_inspectable() const { return get_thread_status().has_value(); }
   // True if only the kernel can tell whether this unprivileged caller has the group.
   [[nodiscard]] bool is_membership_unknown(uint32_t group_id) const {

@@ -85,9 +85,6 @@ Result<std::optional<pid_t>> LostLockCheck::find_opener(const FileHandle& handle
 
 Result<bool> LostLockCheck::may_rely_on_handle(const std::vector<pid_t>& process_ids,
                                                uint64_t file_handle, const FileHandle& handle) {
-  if (process_ids.empty()) {
-    return handle.opener_thread_id == 0;  // No process descends from one of an inner namespace.
-  }
   for (const pid_t process_id : process_ids) {
     ASSIGN_OR_RETURN(Descriptors scanned, get_descriptors(process_id, handle.inode_id));
     const HandleCandidates unprobed{process_id,

@@ -32,7 +32,7 @@ struct statx read_cached_status(int descriptor) {
   return status;
 }
 
-// Affects only this thread, unlike glibc's setgroups. Without root it has no effect.
+// Affects only this thread, unlike glibc's setgroups.
 void set_file_system_credentials(const ThreadStatus& status) {
   static const int kDumpableFlag = prctl(PR_GET_DUMPABLE);  // Each change of an id clears it.
   syscall(SYS_setgroups, status.group_ids.size(), status.group_ids.data());

@@ -15,7 +15,6 @@
 
 #include "fuse/transport/mount_locator.h"
 #include "model/limits.h"
-#include "system/thread_files.h"
 
 #include "base/thread_start.h"
 
@@ -23,31 +22,10 @@ namespace epochfs::fuse {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::microseconds(100);
-// What stat reports for an id that the user namespace of the daemon does not map.
-constexpr uint32_t kOverflowId = 65534;
-
-// A kernel without user namespaces has no maps.
-bool is_unmapped(std::string_view map_name, uint32_t id) {
-  std::ifstream map = system::open_thread_file(getpid(), map_name);
-  uint64_t first_id = 0;
-  uint64_t outer_id = 0;
-  for (uint64_t id_count = 0; map >> first_id >> outer_id >> id_count;) {
-    if (first_id <= id && id < first_id + id_count) {
-      return false;
-    }
-  }
-  return map.is_open();
-}
 
 KernelAttributes decode_status(const struct statx& status, const KernelAttributes& expected) {
-  const bool is_user_hidden =
-      status.stx_uid == kOverflowId && is_unmapped("uid_map", expected.user_id);
-  const bool is_group_hidden =
-      status.stx_gid == kOverflowId && is_unmapped("gid_map", expected.group_id);
   return {S_ISREG(status.stx_mode) ? status.stx_size : 0, status.stx_mode & kModeMask,
-          is_user_hidden ? expected.user_id : status.stx_uid,
-          is_group_hidden ? expected.group_id : status.stx_gid,
-          std::min(status.stx_nlink, expected.min_link_count)};
+          status.stx_uid, status.stx_gid, std::min(status.stx_nlink, expected.min_link_count)};
 }
 
 }  // namespace

@@ -42,14 +42,9 @@ bool send_inode_notification(const FuseChannel& channel, InodeId inode_id) {
                                  channel.get_node_id(inode_id), std::nullopt);
 }
 
-// A daemon that is not dumpable can read only the state of its threads.
 bool is_sleeping_in_notification(pid_t thread_id) {
-  const std::optional<ThreadStatus> status = read_thread_status(thread_id);
-  if (!status || status->is_runnable) {
-    return false;
-  }
-  const std::string text = read_call_text(thread_id);
-  return text.empty() || parse_call_registers(text).value_or(CallRegisters{}).number == SYS_writev;
+  return parse_call_registers(read_call_text(thread_id)).value_or(CallRegisters{}).number ==
+         SYS_writev;
 }
 
 }  // namespace

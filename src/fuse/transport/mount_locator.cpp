@@ -113,7 +113,7 @@ FileDescriptor MountLocator::open_mount(const FileDescriptor& directory) const {
 FileDescriptor MountLocator::open_inode(InodeId inode_id, uint64_t node_id, pid_t thread_id) const {
   FileDescriptor result;
   bool has_found_mount = false;
-  bool may_use_handle = geteuid() == 0;
+  bool may_use_handle = true;
   const auto try_path = [&](const std::string& path) {
     FileDescriptor file(open(path.c_str(), O_PATH | O_CLOEXEC));
     const struct statx status = read_status(file.get(), AT_STATX_DONT_SYNC);

@@ -25,8 +25,8 @@ class MountLocator {
 
   [[nodiscard]] dev_t get_device_number() const { return device_number_; }
   [[nodiscard]] FileDescriptor open_root() const;
-  // `thread_id` is using the inode. Root reaches it through a file handle. Other users need a mount
-  // of it, or a descriptor or the working directory of that thread or of this process.
+  // `thread_id` is using the inode. If every mount is detached, the descriptors and the working
+  // directory of that thread lead to it.
   [[nodiscard]] FileDescriptor open_inode(InodeId inode_id, uint64_t node_id,
                                           pid_t thread_id) const;
   // Whether the thread is opening a directory as the base of a file handle. Does not block.

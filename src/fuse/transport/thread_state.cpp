@@ -98,39 +98,13 @@ DataChange classify_data_change(const SystemCall& call, const CallRegisters& reg
              : DataChange::kAtOffset;
 }
 
-SystemCallKind classify_open(uint64_t flags) {
-  return (flags & O_CREAT) != 0 ? SystemCallKind::kEntryMutation : SystemCallKind::kPathWalk;
-}
-
-SystemCallKind classify_system_call(int64_t number, const CallArguments& arguments) {
-  switch (number) {
-    case SYS_openat:
-      return classify_open(arguments[2]);
+bool is_creating_open(const CallRegisters& call) {
 #ifdef SYS_open  // Newer architectures have only the calls that take a directory descriptor.
-    case SYS_open:
-      return classify_open(arguments[1]);
-#endif
-    case SYS_openat2:
-      return SystemCallKind::kEntryMutation;
-    case SYS_utimensat:
-      return arguments[1] == 0 ? SystemCallKind::kOutsidePathWalk
-                               : SystemCallKind::kAttributeMutation;
-    case SYS_lremovexattr:
-    case SYS_lsetxattr:
-    case SYS_removexattr:
-    case SYS_setxattr:
-      return SystemCallKind::kAttributeMutation;
-#ifdef SYS_getdents
-    case SYS_getdents:
-#endif
-    case SYS_fremovexattr:
-    case SYS_fsetxattr:
-    case SYS_getdents64:
-      return SystemCallKind::kOutsidePathWalk;
-    default:
-      return find_entry_call(number) != nullptr ? SystemCallKind::kEntryMutation
-                                                : SystemCallKind::kPathWalk;
+  if (call.number == SYS_open) {
+    return (call.arguments[1] & O_CREAT) != 0;
   }
+#endif
+  return call.number == SYS_openat && (call.arguments[2] & O_CREAT) != 0;
 }
 
 std::optional<SystemCallKind> classify_kernel_stack(const std::string& stack) {
@@ -138,7 +112,7 @@ std::optional<SystemCallKind> classify_kernel_stack(const std::string& stack) {
     return stack.find(name) != std::string::npos;
   };
   if (!has_frame("fuse_")) {
-    return std::nullopt;  // Unreadable or without symbols.
+    return std::nullopt;  // The thread waits for no request.
   }
   return std::ranges::any_of(kPathWalkFunctions, has_frame) ? SystemCallKind::kPathWalk
                                                             : SystemCallKind::kOutsidePathWalk;
@@ -270,12 +244,20 @@ SystemCall read_system_call(pid_t thread_id) {
     return call;
   }
   const auto& [number, arguments, is_worker] = *registers;
-  const std::string stack = read_kernel_stack(thread_id);
-  call.kind = classify_kernel_stack(stack).value_or(
-      is_worker ? SystemCallKind::kUnknown : classify_system_call(number, arguments));
-  call.is_lock_free = classify_kernel_stack(stack) == SystemCallKind::kPathWalk ||
-                      (std::ranges::count(kPermissionCheckNumbers, number) != 0 &&
-                       classify_system_call(number, arguments) == SystemCallKind::kPathWalk);
+  std::string stack = read_kernel_stack(thread_id);
+  if (!classify_kernel_stack(stack)) {  // A signal may have woken the thread meanwhile.
+    if (is_thread_runnable(thread_id)) {
+      return {.thread_id = thread_id,
+              .kind = SystemCallKind::kRunning,
+              .registers = std::string(kRunningCallText)};
+    }
+    stack = read_kernel_stack(thread_id);
+  }
+  call.kind = classify_kernel_stack(stack).value_or(is_worker ? SystemCallKind::kUnknown
+                                                              : SystemCallKind::kPathWalk);
+  call.is_lock_free =
+      classify_kernel_stack(stack) == SystemCallKind::kPathWalk ||
+      (std::ranges::count(kPermissionCheckNumbers, number) != 0 && !is_creating_open(*registers));
   // A 32-bit program has other numbers.
   const EntryCall* entry_call = find_entry_call(number);
   call.may_rename =
@@ -296,10 +278,6 @@ SystemCall read_system_call(pid_t thread_id) {
   call.is_faulting = stack.find("handle_mm_fault") != std::string::npos;
   call.is_punching_pages = stack.find("fuse_file_fallocate") != std::string::npos &&
                            stack.find("truncate_") != std::string::npos;
-  if (std::string function_name; number == SYS_fallocate && stack.empty() &&
-                                 open_thread_file(thread_id, "wchan") >> function_name) {
-    call.may_punch_pages = function_name.find("folio") != std::string::npos;
-  }
   const bool is_splice = std::ranges::count(kSpliceNumbers, number) != 0;
   const bool has_source = is_splice || std::ranges::count(kReadNumbers, number) != 0;
   call.is_read = (has_source || std::ranges::count(kAsynchronousNumbers, number) != 0) &&

@@ -23,10 +23,9 @@ namespace epochfs::fuse {
 // Counts the whole host. Returns 0 if /proc/loadavg is unreadable.
 [[nodiscard]] int read_runnable_thread_count();
 
-// Returns the system call in which the thread sleeps. The kind is exact if the kernel stack of the
-// thread is readable, which needs root. Otherwise it is derived from the system call number.
+// Returns the system call in which the thread sleeps.
 [[nodiscard]] SystemCall read_system_call(pid_t thread_id);
-// Needs root, and is outdated while the thread has a CPU.
+// The result is outdated while the thread has a CPU.
 [[nodiscard]] std::string read_kernel_stack(pid_t thread_id);
 
 // Blocks until each thread has been seen asleep or in user mode, so that it has applied the reply

@@ -167,7 +167,7 @@ Result<void> set_attributes(Inode& inode, const struct stat& values, int field_m
   }
   if (reply && !inode.is_directory() && reply->entry.attr.st_size != previous_size_bytes) {
     inode.machine.scheduler.allow_preemption();
-    clear_gap(inode, previous_size_bytes, reply->entry.attr.st_size, /*is_unannounced=*/false);
+    clear_gap(inode, previous_size_bytes, reply->entry.attr.st_size);
     truncate_pages(inode, reply->entry.attr.st_size);
     invalidate_pages(inode, kAllPageIndexes);
   }

@@ -128,7 +128,7 @@ Result<DentryPointer> add_dentry(const EntryPath& entry, const fuse_entry_param&
   } else if (dentry->parent != entry.parent) {
     if (machine.rename_lock.has_writer() || dentry->parent->inode->lock.has_writer()) {
       PROBE("kernel.alias_move_refused");
-      return tl::unexpected(Error{std::errc{ESTALE}, std::string(kRefusedMoveMessage)});
+      return tl::unexpected(Error{std::errc{ESTALE}, "the dentry of the directory cannot move"});
     }
     PROBE("kernel.alias_moved");
   }

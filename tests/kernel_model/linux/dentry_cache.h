@@ -11,9 +11,6 @@
 // LOOKUP_EXCL and LOOKUP_RENAME_TARGET, no timeout counts.
 namespace epochfs::kernel_model {
 
-// The message of the ESTALE from __d_unalias.
-inline constexpr std::string_view kRefusedMoveMessage = "the dentry of the directory cannot move";
-
 // A name in a directory.
 struct EntryPath {
   DentryPointer parent;

@@ -72,8 +72,7 @@ void FuseConnection::send_background_request(std::string description, const Thre
   request.description = std::move(description);
   request.on_reply = std::move(on_reply);
   if (caller != nullptr) {
-    request.context = {
-        .uid = caller->user_id, .gid = caller->user_id, .pid = caller->is_hidden ? 0 : caller->id};
+    request.context = {.uid = caller->user_id, .gid = caller->user_id, .pid = caller->id};
   }
   scheduler_.log_event("request {} {}", request_id, request.description);
   queued_ids_.insert(request_id);

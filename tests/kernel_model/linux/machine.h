@@ -134,9 +134,6 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::vector<std::weak_ptr<Handle>> write_handles;  // Those with a shared writable mapping.
   int write_back_error = 0;
   bool has_sent_write = false;  // A cached WRITE has reached the daemon and has no reply yet.
-  // The cached data that the current call has zeroed in clear_gap, and the daemon could not
-  // protect.
-  std::vector<ByteRange> zeroed_ranges;
   // During a write whose GETXATTR a fatal signal has withdrawn.
   bool has_unannounced_write = false;
   std::vector<UnprotectedStore> unprotected_stores;

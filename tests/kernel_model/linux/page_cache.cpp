@@ -200,7 +200,6 @@ Result<PagePointer> read_page(const HandlePointer& handle, uint64_t index) {
     return inode.has_unannounced_write && inode.is_size_unstable;
   };
   const bool had_blocked_size = blocks_smaller_size();
-  const uint64_t hidden_resize_count = get_probe_counter("fuse.fill_blocks_hidden_resize");
   const uint64_t refusal_count = get_probe_counter("fuse.fill_at_ignored_size");
   const uint64_t killed_write_count = get_probe_counter("fuse.fill_blocks_killed_write");
   const Result<FuseReply> reply = inode.machine.connection.send_request(
@@ -213,11 +212,6 @@ Result<PagePointer> read_page(const HandlePointer& handle, uint64_t index) {
        (inode.has_unannounced_write &&
         get_probe_counter("fuse.fill_blocks_killed_write") != killed_write_count))) {
     PROBE("check.excluded_fill");
-    return make_error(std::errc::io_error, "{}", kUnannouncedWriteMessage);
-  }
-  if (!reply && reply.error().code == std::errc::io_error &&
-      get_probe_counter("fuse.fill_blocks_hidden_resize") != hidden_resize_count) {
-    PROBE("check.excluded_hidden_resize");
     return make_error(std::errc::io_error, "{}", kUnannouncedWriteMessage);
   }
   return reply.map([&](const FuseReply&) { return page; });
@@ -267,8 +261,7 @@ void truncate_pages(Inode& inode, uint64_t size_bytes) {
 }
 
 // truncate_pagecache_range zeroes the parts of the pages at both ends of the range.
-void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset,
-               bool is_unannounced) {
+void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset) {
   if (inode.machine.version < kStableFixesVersion || end_offset <= previous_size_bytes) {
     return;
   }
@@ -286,11 +279,6 @@ void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset,
     } else {
       inode.machine.scheduler.log_event("zero {} bytes at {} of {:x}", size_bytes, offset,
                                         inode.id);
-      if (is_unannounced && page->is_valid &&
-          page->data.find_first_not_of('\0', offset - page_offset) <
-              offset - page_offset + size_bytes) {
-        inode.zeroed_ranges.push_back({offset, offset + size_bytes});
-      }
       page->data.replace(offset - page_offset, size_bytes, size_bytes, '\0');
       page->is_locked = false;
     }

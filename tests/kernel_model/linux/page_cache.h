@@ -39,8 +39,7 @@ void invalidate_pages(Inode& inode, const PageRange& range);
 // truncate_pagecache: removes the pages beyond `size_bytes` without writing them back.
 void truncate_pages(Inode& inode, uint64_t size_bytes);
 // Discards what is cached between the previous size and the `end_offset` of an extension.
-void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset,
-               bool is_unannounced);
+void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset);
 
 // filemap_write_and_wait_range. With temporary pages it returns once the WRITEs are queued.
 void write_back_pages(Inode& inode, const PageRange& range);

@@ -35,11 +35,10 @@ Thread* find_thread(std::string_view name) {
   return thread == get_all_threads().end() ? nullptr : thread->second;
 }
 
-std::vector<pid_t> list_visible_threads() {
+std::vector<pid_t> list_thread_ids() {
   std::vector<pid_t> thread_ids;
   for (const auto& [thread_id, thread] : get_all_threads()) {
-    if (!thread->is_hidden &&
-        thread_id / kThreadIdsPerMachine == running_thread_id / kThreadIdsPerMachine) {
+    if (thread_id / kThreadIdsPerMachine == running_thread_id / kThreadIdsPerMachine) {
       thread_ids.push_back(thread_id);
     }
   }
@@ -149,10 +148,10 @@ uint64_t Scheduler::get_expiry_tick(double timeout_s) const {
              : get_tick() + static_cast<uint64_t>(std::ceil(timeout_s / kTickDuration.count()));
 }
 
-std::vector<pid_t> Scheduler::list_visible_threads() const {
+std::vector<pid_t> Scheduler::list_thread_ids() const {
   std::vector<pid_t> thread_ids;
   for (const auto& [thread_id, thread] : threads_) {
-    if (!thread.is_hidden && &thread != current_thread_) {
+    if (&thread != current_thread_) {
       thread_ids.push_back(thread_id);
     }
   }

@@ -31,15 +31,12 @@ struct Thread {
   pid_t id;
   std::string name;
   bool is_daemon = false;  // A thread of the mount's process.
-  bool is_hidden = false;  // It is outside the PID namespace of the daemon.
   uid_t user_id = 0;
   Signal signal = Signal::kNone;
   // If nonzero, the thread is preempted wherever possible, and stays runnable for this long.
   Duration scheduling_delay{};
 
   // What /proc shows.
-  bool has_visible_stack = true;
-  std::multiset<uint64_t> open_inode_ids;
   std::string system_call;               // In the format of /proc/PID/syscall.
   int write_call_number = SYS_pwrite64;  // The system call of its cached writes.
   int descriptor_flags = 0;              // Of the first argument of that call.
@@ -60,7 +57,7 @@ struct Thread {
 [[nodiscard]] Thread* find_thread(pid_t thread_id);
 [[nodiscard]] Thread* find_thread(std::string_view name);
 // Returns the threads that /proc shows to the current one.
-[[nodiscard]] std::vector<pid_t> list_visible_threads();
+[[nodiscard]] std::vector<pid_t> list_thread_ids();
 
 struct SchedulerOptions {
   uint64_t preemption_percent = 0;  // At each call of allow_preemption.
@@ -95,7 +92,7 @@ class Scheduler {
 
   [[nodiscard]] bool has_threads() const { return !threads_.empty(); }
   // Returns those that /proc shows, except the current one.
-  [[nodiscard]] std::vector<pid_t> list_visible_threads() const;
+  [[nodiscard]] std::vector<pid_t> list_thread_ids() const;
   [[nodiscard]] std::string describe_threads() const;
   [[nodiscard]] const SchedulerOptions& get_options() const { return options_; }
   [[nodiscard]] SeededRandom& get_random() { return random_; }

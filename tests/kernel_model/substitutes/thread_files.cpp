@@ -31,7 +31,7 @@ std::optional<std::string> make_thread_file(const Thread& thread, std::string_vi
   if (name == "syscall") {
     return thread.is_runnable ? "running" : thread.system_call;
   }
-  if (name == "stack" && thread.has_visible_stack) {
+  if (name == "stack") {
     if (thread.is_invalidating_pages) {
       return "invalidate_inode_pages2_range\nfuse_do_getattr\ndo_statx";
     }
@@ -57,7 +57,7 @@ std::optional<std::string> make_thread_file(const Thread& thread, std::string_vi
 // Returns a path that is absent, because only open_thread_file is modeled.
 std::string get_thread_path(pid_t /*thread_id*/, std::string_view /*name*/) { return {}; }
 
-std::vector<pid_t> list_other_threads() { return kernel_model::list_visible_threads(); }
+std::vector<pid_t> list_other_threads() { return kernel_model::list_thread_ids(); }
 
 std::ifstream open_thread_file(pid_t thread_id, std::string_view name) {
   const Thread* thread = kernel_model::find_thread(thread_id);

@@ -9,7 +9,6 @@ Control: the second process also waits until fallocate has returned before it st
 With --directory PATH the same steps run in PATH, for a comparison with a local file system.
 With --partial-page the hole covers only a part of one page.
 With --large-hole the store lies 2 MiB into the hole.
-With --unprivileged the daemon has no root. With --untraceable it may not trace the punch either.
 """
 import ctypes
 import mmap
@@ -19,7 +18,6 @@ import time
 
 from support.cluster import start_cluster
 from support.runner import IS_CONTROL, Outcome, run_reproducer
-from support.user_process import forbid_tracing
 
 OFFSET = 2 << 20 if "--large-hole" in sys.argv else 0
 FILE_BYTES, ROUND_COUNT, TIMEOUT_SECONDS, PUNCH_HOLE_KEEP_SIZE = OFFSET + 65536, 2000, 40, 3
@@ -29,8 +27,6 @@ libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_long, ctypes.c_l
 
 
 def punch_holes(path, request_descriptor, reply_descriptor):
-    if "--untraceable" in sys.argv:
-        forbid_tracing()
     descriptor = os.open(path, os.O_RDWR)
     while os.read(request_descriptor, 1):
         os.write(
@@ -83,6 +79,4 @@ def run_case():
     )
 
 
-run_reproducer(
-    run_case, is_unprivileged="--unprivileged" in sys.argv or "--untraceable" in sys.argv
-)
+run_reproducer(run_case)

@@ -4,23 +4,19 @@ Trigger: processes of two mounts append through O_RDWR descriptors that got O_AP
 after fdopen(descriptor, "a"). Other processes of both mounts follow the log with read.
 Expected: each successful read returns what an O_DIRECT read of that range returns afterwards.
 Control: the appenders open the log with O_WRONLY.
-With --unprivileged the daemon may not trace its callers.
 """
 
 import contextlib
 import fcntl
 import os
 import random
-import sys
 import time
 
 from support.cluster import start_cluster
 from support.files import get_outcome, write_file
 from support.runner import IS_CONTROL, run_reproducer
-from support.user_process import forbid_tracing
 
 DURATION_SECONDS = 10
-IS_UNPRIVILEGED = "--unprivileged" in sys.argv
 
 
 def append_records(path, is_finished):
@@ -45,8 +41,6 @@ def follow_log(path, is_finished):
 
 def run_case():
     with start_cluster("--servers=1", "--rtt=2ms") as cluster:
-        if IS_UNPRIVILEGED:
-            forbid_tracing()
         deadline = time.monotonic() + DURATION_SECONDS
 
         def is_finished():
@@ -63,4 +57,4 @@ def run_case():
         return "0 wrong readers", f"{len(exit_codes) - exit_codes.count(0)} wrong readers"
 
 
-run_reproducer(run_case, is_unprivileged=IS_UNPRIVILEGED)
+run_reproducer(run_case)

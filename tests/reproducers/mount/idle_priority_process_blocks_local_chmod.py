@@ -5,7 +5,7 @@ under SCHED_IDLE. Eight normal processes, like a build, start on its CPU. A proc
 CPUs, as the daemon may, then changes the mode of a new file in another directory.
 Expected: each chmod returns within 3 s.
 Control: the process lists a directory of another file system.
-With --unprivileged the daemons have no root. With --late-priority the process first computes for
+With --late-priority the process first computes for
 3 s at the normal priority.
 """
 
@@ -65,4 +65,4 @@ def run_case():
         )
 
 
-run_reproducer(run_case, is_unprivileged="--unprivileged" in sys.argv)
+run_reproducer(run_case)

@@ -5,7 +5,7 @@ SCHED_IDLE. One second later, eight normal processes, like a build, start on its
 may use all CPUs. Mount 0 then writes a file in another directory, which mount 1 has read.
 Expected: that write returns within 8 s, and mount 1 keeps its session.
 Control: the process lists a directory of another file system.
-With --unprivileged the daemons have no root. With --late-priority the process first computes for
+With --late-priority the process first computes for
 3 s at the normal priority.
 """
 
@@ -72,4 +72,4 @@ def run_case():
         )
 
 
-run_reproducer(run_case, is_unprivileged="--unprivileged" in sys.argv)
+run_reproducer(run_case)

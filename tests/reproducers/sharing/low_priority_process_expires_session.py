@@ -7,12 +7,10 @@ The stall probe of a recall waits until every runnable thread of the machine has
 Expected: the appends continue, and the mount keeps its session and its flock of another file.
 With --control that process has the normal priority. LEASE_SECONDS sets the lease period, and
 NICENESS replaces the policy by a nice value.
-With --unprivileged the daemons have no root.
 """
 
 import fcntl
 import os
-import sys
 import time
 
 from support.cluster import start_cluster
@@ -77,4 +75,4 @@ def run_case():
         return "the flock is held", "another mount took it" if is_lock_lost else "the flock is held"
 
 
-run_reproducer(run_case, is_unprivileged="--unprivileged" in sys.argv)
+run_reproducer(run_case)

@@ -63,14 +63,7 @@ def raise_timeout(_signal_number, _frame):
     raise RuntimeError(f"the case exceeded timeout_seconds={TIMEOUT_SECONDS}")
 
 
-def drop_privileges():
-    """Repeats the script as user 1000 of a user namespace. CAP_SYS_ADMIN replaces fusermount3."""
-    command = ["unshare", "--map-user=1000", "--map-group=1000", "--mount", "--keep-caps"]
-    command += ["setpriv", "--inh-caps=-all,+sys_admin", "--ambient-caps=-all,+sys_admin"]
-    os.execvp(command[0], [*command, sys.executable, *sys.argv])
-
-
-def run_reproducer(run_case, is_unprivileged=False, needs_disk=False):
+def run_reproducer(run_case, needs_disk=False):
     """`run_case()` returns an Outcome, or the pair (expected, actual).
 
     `needs_disk` is for a bug that shows more rarely on a tmpfs, or not at all.
@@ -78,8 +71,6 @@ def run_reproducer(run_case, is_unprivileged=False, needs_disk=False):
     if NAMESPACE_VARIABLE not in os.environ:
         sys.exit(run_in_namespaces(needs_disk))
     detach_inherited_mounts()
-    if is_unprivileged and os.geteuid() == 0:
-        drop_privileges()
     os.umask(0o022)
     sys.stdout.reconfigure(line_buffering=True)
     signal.signal(signal.SIGALRM, raise_timeout)

@@ -1,7 +1,7 @@
 """Every read of an open, named file fails with ESTALE after another mount has truncated it.
 
-Trigger: the daemon has no root, its mount is detached lazily, and the reader is not dumpable. With
---closed-root the mount stays, but the daemon's user loses search permission on its root.
+Trigger: the mount is detached lazily, and the reader is not dumpable. With --closed-root the mount
+stays, but its root gets mode 0.
 Expected: reads and SEEK_END show the smaller size.
 Control: the mount stays attached and searchable.
 """
@@ -34,4 +34,4 @@ def run_case():
         return (["ok"] * 3, 100), (outcomes, os.lseek(reader, 0, os.SEEK_CUR))
 
 
-run_reproducer(run_case, is_unprivileged=True)
+run_reproducer(run_case)
