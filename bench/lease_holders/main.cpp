@@ -23,6 +23,7 @@
 #include "model/key.h"
 #include "model/limits.h"
 #include "net/network_node.h"
+#include "proto/message.pb.h"
 
 namespace epochfs {
 namespace {

@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "client/link/replica_reply.h"
 #include "client/link/reply_error.h"
 #include "model/cluster_map.h"
 #include "net/revocation_survey.h"

@@ -7,6 +7,7 @@
 
 #include "model/epoch_encoding.h"
 #include "model/fold.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::admin {
 namespace {

@@ -9,6 +9,7 @@
 #include <thread>
 #include <utility>
 
+#include "client/link/replica_reply.h"
 #include "client/link/reply_error.h"
 #include "model/cluster_map.h"
 

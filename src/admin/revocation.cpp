@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "model/cluster_map.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::admin {
 namespace {

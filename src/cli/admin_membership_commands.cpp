@@ -15,6 +15,7 @@
 #include "admin/node_bundle.h"
 #include "admin/revocation.h"
 #include "cli/admin_command.h"
+#include "client/link/replica_reply.h"
 #include "model/cluster_map.h"
 
 namespace epochfs::cli {

@@ -13,6 +13,7 @@
 #include "config/cluster_config.h"
 #include "config/quantity.h"
 #include "config/stored_cluster_map.h"
+#include "proto/message.pb.h"
 #include "runtime/revocation_set.h"
 #include "server/host/revocation_service.h"
 #include "server/host/server_host.h"

@@ -14,6 +14,7 @@
 #include "base/probe.h"
 #include "client/epoch/discard_report.h"
 #include "model/cluster_map.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::client {
 namespace {

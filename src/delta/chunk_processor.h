@@ -12,6 +12,7 @@
 
 #include "base/lifetime.h"
 #include "delta/chunk.h"
+#include "proto/session.pb.h"
 #include "runtime/runtime.h"
 #include "shared_cache/cache_client.h"
 

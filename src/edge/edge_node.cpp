@@ -12,6 +12,7 @@
 #include "base/probe.h"
 #include "edge/epoch_store.h"
 #include "model/limits.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::edge {
 namespace {

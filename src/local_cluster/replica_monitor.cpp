@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "model/cluster_map.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::local_cluster {
 namespace {

@@ -5,6 +5,7 @@
 
 #include "net/frame.h"
 #include "net/tls_stream.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::net {
 

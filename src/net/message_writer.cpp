@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 
 #include "net/frame.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::net {
 namespace {

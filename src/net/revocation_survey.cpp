@@ -12,6 +12,7 @@
 
 #include "base/file_descriptor.h"
 #include "net/revocation_registry.h"
+#include "proto/message.pb.h"
 #include "runtime/revocation_set.h"
 
 namespace epochfs::net {

@@ -5,10 +5,12 @@ set(sources)
 foreach(definition ${definitions})
   cmake_path(GET definition STEM name)
   set(outputs ${output_root}/proto/${name}.pb.cc ${output_root}/proto/${name}.pb.h)
+  set(depfile ${CMAKE_CURRENT_BINARY_DIR}/${name}.d)
   add_custom_command(
     OUTPUT ${outputs}
     COMMAND protobuf::protoc --cpp_out=${output_root} -I${PROJECT_SOURCE_DIR}/src ${definition}
-    DEPENDS ${definitions})
+            --dependency_out=${depfile}
+    DEPFILE ${depfile})
   list(APPEND sources ${outputs})
 endforeach()
 

@@ -8,9 +8,14 @@
 
 #include "base/result.h"
 #include "base/units.h"
-#include "proto/message.pb.h"
+#include "proto/cluster.pb.h"
 
 namespace epochfs {
+
+namespace proto {
+// message.pb.h includes nearly all generated code, so headers avoid it.
+class Message;
+}  // namespace proto
 
 // Limit on a serialized message. A larger one closes the connection.
 inline constexpr uint64_t kMaxMessageBytes = 64 * kMiB;
@@ -46,9 +51,7 @@ class Connection {
 
   // Never blocks. The sender bounds the amount that it queues.
   virtual void send_shared_message(std::shared_ptr<const proto::Message> message) = 0;
-  void send_message(proto::Message message) {
-    send_shared_message(std::make_shared<const proto::Message>(std::move(message)));
-  }
+  void send_message(proto::Message message);
   // Makes the transport send `message` on behalf of a busy runtime: once in each
   // kStallMessageInterval without a further call, and for at most kMaxStallDuration, so that a
   // runtime that is blocked for good falls silent. A process that is paused sends nothing. Null

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "proto/message.pb.h"
 
 namespace epochfs {
 namespace {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "proto/session.pb.h"
 #include "runtime/runtime.h"
 #include "runtime/timer.h"
 

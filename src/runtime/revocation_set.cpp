@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "proto/message.pb.h"
 #include "runtime/timer.h"
 
 namespace epochfs {

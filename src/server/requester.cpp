@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "proto/message.pb.h"
+
 namespace epochfs::server {
 
 proto::Message make_failure_reply(const Error& error) {

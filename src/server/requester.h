@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/result.h"
-#include "proto/message.pb.h"
 #include "runtime/runtime.h"
 
 namespace epochfs::server {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "proto/message.pb.h"
 #include "shared_cache/cache_key.h"
 
 namespace epochfs::shared_cache {

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "proto/cache.pb.h"
 #include "runtime/revocation_set.h"
 #include "runtime/timer.h"
 

@@ -8,6 +8,7 @@
 
 #include "base/metrics.h"
 #include "disk_cache/segment_files.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::shared_cache {
 namespace {

@@ -1,5 +1,6 @@
 #include "client/check/file_system_check.h"
 #include "client/client_fixture.h"
+#include "proto/message.pb.h"
 #include "server/participant/record_format.h"
 #include "storage/record_store.h"
 

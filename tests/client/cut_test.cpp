@@ -1,6 +1,7 @@
 #include "base/probe.h"
 #include "client/client_fixture.h"
 #include "model/session_timing.h"
+#include "proto/message.pb.h"
 
 namespace epochfs {
 namespace {

@@ -3,6 +3,7 @@
 
 #include "client/client_fixture.h"
 #include "client/link/shard_link.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::client {
 namespace {

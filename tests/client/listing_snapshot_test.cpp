@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/client_fixture.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::client {
 namespace {

@@ -1,5 +1,6 @@
 #include "client/client_fixture.h"
 #include "model/limits.h"
+#include "proto/message.pb.h"
 #include "shared_cache/cache_key.h"
 
 namespace epochfs::client {

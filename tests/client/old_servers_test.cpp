@@ -2,6 +2,7 @@
 #include "base/compression.h"
 #include "client/client_fixture.h"
 #include "model/epoch_encoding.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::client {
 namespace {

@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "client/client_fixture.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::client {
 namespace {

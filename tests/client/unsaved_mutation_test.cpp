@@ -2,6 +2,8 @@
 // a call may have observed a discarded mutation.
 #include "client/client_fixture.h"
 
+#include "proto/message.pb.h"
+
 namespace epochfs::client {
 namespace {
 

@@ -2,6 +2,8 @@
 // session can repeat it.
 #include "client/client_fixture.h"
 
+#include "proto/message.pb.h"
+
 namespace epochfs::client {
 namespace {
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <utility>
 
+#include "proto/message.pb.h"
 #include "simulated_cluster/simulated_cluster.h"
 
 namespace epochfs::server {

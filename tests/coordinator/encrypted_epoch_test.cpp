@@ -3,6 +3,7 @@
 #include "coordinator/wire_link.h"
 #include "model/change_set_summary.h"
 #include "model/epoch_encryption.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::server {
 namespace {

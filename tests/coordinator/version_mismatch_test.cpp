@@ -1,5 +1,7 @@
 #include "client/client_fixture.h"
 
+#include "proto/message.pb.h"
+
 namespace epochfs::server {
 namespace {
 

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "proto/message.pb.h"
+
 namespace epochfs::server {
 
 WireLink::WireLink(SimulatedCluster& cluster, SimulatedProcess& process, ShardId shard_id)

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "proto/message.pb.h"
 #include "runtime/timer.h"
 #include "simulated_cluster/simulated_cluster.h"
 

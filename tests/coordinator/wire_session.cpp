@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "model/limits.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::server {
 namespace {

@@ -5,6 +5,7 @@
 
 #include "base/compression.h"
 #include "client/client_fixture.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::client {
 namespace {

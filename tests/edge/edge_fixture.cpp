@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "proto/message.pb.h"
+
 namespace epochfs::edge {
 namespace {
 

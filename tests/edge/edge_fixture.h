@@ -8,6 +8,8 @@
 
 #include "edge/edge_node.h"
 #include "model/identifiers.h"
+#include "proto/edge.pb.h"
+#include "proto/message.pb.h"
 #include "support/memory_append_log.h"
 #include "support/simulated_world.h"
 

@@ -1,6 +1,7 @@
 #include <cerrno>
 
 #include "edge_fixture.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::edge {
 namespace {

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "net/frame.h"
 #include "net/frame_builder.h"
+#include "proto/message.pb.h"
 #include "runtime/connection.h"
 
 namespace epochfs {

@@ -21,6 +21,7 @@
 #include "kernel_model/linux/path_calls.h"
 #include "kernel_model/simulated_mount.h"
 #include "model/session_timing.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::kernel_model {
 namespace {

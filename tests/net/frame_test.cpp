@@ -5,6 +5,7 @@
 
 #include "net/frame_builder.h"
 #include "net/test_network.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::net {
 namespace {

@@ -9,6 +9,7 @@
 #include "net/frame_builder.h"
 #include "net/test_network.h"
 #include "net/tls_context.h"
+#include "proto/message.pb.h"
 #include "proto/transport.pb.h"
 
 namespace epochfs::net {

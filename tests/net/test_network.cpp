@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <random>
 
+#include "proto/message.pb.h"
+
 namespace epochfs::net {
 namespace {
 

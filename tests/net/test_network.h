@@ -13,6 +13,7 @@
 #include "net/certificate_authority.h"
 #include "net/link_conditions.h"
 #include "net/network_node.h"
+#include "proto/message.pb.h"
 #include "support/temporary_directory.h"
 
 namespace epochfs::net {

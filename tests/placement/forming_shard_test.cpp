@@ -1,5 +1,7 @@
 #include "placement/placement_fixture.h"
 
+#include "proto/message.pb.h"
+
 namespace epochfs {
 namespace {
 

@@ -1,6 +1,8 @@
 // What the operator is told about replicas and edges.
 #include "placement/placement_fixture.h"
 
+#include "proto/message.pb.h"
+
 namespace epochfs {
 namespace {
 

@@ -5,6 +5,7 @@
 
 #include "model/map_history.h"
 #include "placement/placement_fixture.h"
+#include "proto/message.pb.h"
 
 namespace epochfs {
 namespace {

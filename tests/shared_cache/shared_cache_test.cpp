@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "proto/message.pb.h"
 #include "shared_cache/cache_client.h"
 #include "shared_cache/cache_service.h"
 #include "support/simulated_world.h"

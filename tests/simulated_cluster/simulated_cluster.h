@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "model/cluster_map.h"
+#include "proto/placement.pb.h"
 #include "raft/replica_options.h"
 #include "simulated_cluster/simulated_host.h"
 #include "simulated_cluster/test_client.h"

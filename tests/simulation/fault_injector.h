@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "proto/message.pb.h"
 #include "simulation/loss_declarer.h"
 #include "simulation/message_faults.h"
 #include "simulation/scenario.h"

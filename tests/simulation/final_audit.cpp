@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "proto/message.pb.h"
 #include "simulation/violation.h"
 
 namespace epochfs {

@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "proto/message.pb.h"
+#include "proto/raft.pb.h"
 #include "raft/membership.h"
 #include "simulation/trace.h"
 

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "model/cluster_map.h"
+#include "proto/message.pb.h"
 #include "simulation/trace.h"
 
 namespace epochfs {

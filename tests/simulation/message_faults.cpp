@@ -1,6 +1,7 @@
 #include "simulation/message_faults.h"
 
 #include "base/probe.h"
+#include "proto/message.pb.h"
 #include "simulation/trace.h"
 
 namespace epochfs {

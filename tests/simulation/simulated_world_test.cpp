@@ -7,6 +7,8 @@
 #include <optional>
 #include <vector>
 
+#include "proto/message.pb.h"
+
 namespace epochfs {
 namespace {
 

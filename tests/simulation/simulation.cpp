@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/probe.h"
+#include "proto/message.pb.h"
 #include "simulation/fault_injector.h"
 #include "simulation/final_audit.h"
 #include "simulation/history_checker.h"

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "proto/message.pb.h"
 #include "support/allocation_counter.h"
 
 namespace epochfs {

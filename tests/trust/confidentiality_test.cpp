@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "model/limits.h"
+#include "proto/message.pb.h"
 #include "runtime/timer.h"
 #include "trust/trust_fixture.h"
 

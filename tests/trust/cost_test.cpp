@@ -1,6 +1,7 @@
 #include <string>
 #include <vector>
 
+#include "proto/message.pb.h"
 #include "trust/trust_fixture.h"
 
 namespace epochfs {

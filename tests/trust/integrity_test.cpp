@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "proto/message.pb.h"
 #include "trust/trust_fixture.h"
 
 namespace epochfs {

@@ -1,5 +1,6 @@
 #include <cerrno>
 
+#include "proto/message.pb.h"
 #include "trust/trust_fixture.h"
 
 namespace epochfs {

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "proto/message.pb.h"
+
 namespace epochfs {
 
 TrustCluster::TrustCluster(uint64_t seed, uint32_t edge_count)

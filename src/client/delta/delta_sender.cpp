@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::client {
 namespace {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::client {
 

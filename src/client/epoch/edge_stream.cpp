@@ -7,6 +7,7 @@
 
 #include "model/change_set_writer.h"
 #include "model/epoch_encryption.h"
+#include "proto/message.pb.h"
 #include "runtime/random_bytes.h"
 
 namespace epochfs::client {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/link/cluster_status_query.h"
+#include "client/link/replica_reply.h"
 
 namespace epochfs::client {
 namespace {

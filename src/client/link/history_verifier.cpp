@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "proto/message.pb.h"
+
 namespace epochfs::client {
 namespace {
 

@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "client/link/replica_reply.h"
 #include "model/cluster_map.h"
 
 namespace epochfs::client {
@@ -37,6 +38,8 @@ ReplicaSurvey::ReplicaSurvey(Runtime& runtime, const proto::ClusterMap& cluster_
   timer_.start_once(connections_.empty() ? Duration::zero() : kSurveyTimeout,
                     [this] { finish_survey(); });
 }
+
+ReplicaSurvey::~ReplicaSurvey() = default;
 
 void ReplicaSurvey::finish_request(ReplicaKey key) {
   connections_.erase(key);

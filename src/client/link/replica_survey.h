@@ -13,16 +13,7 @@
 
 namespace epochfs::client {
 
-struct ReplicaReply {
-  ShardId shard_id = 0;
-  ServerId server_id = 0;
-  proto::Message message;
-
-  [[nodiscard]] bool is_from_leader() const {
-    return message.not_leader().has_leader_server_id() &&
-           message.not_leader().leader_server_id() == server_id;
-  }
-};
+struct ReplicaReply;
 
 // A server without which some shards cannot elect a leader.
 struct AwaitedServer {
@@ -41,6 +32,7 @@ class ReplicaSurvey {
   // after two seconds. It may destroy the survey.
   ReplicaSurvey(Runtime& runtime, const proto::ClusterMap& cluster_map,
                 const proto::Message& request, ReplyHandler on_done);
+  ~ReplicaSurvey();
 
  private:
   using ReplicaKey = std::pair<ShardId, ServerId>;

@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "model/session_timing.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::client {
 namespace {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "client/link/session_opener.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::client {
 

@@ -11,6 +11,7 @@
 #include "base/probe.h"
 #include "model/cluster_map.h"
 #include "model/map_history.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::client {
 namespace {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "model/identifiers.h"
+#include "proto/shard.pb.h"
 #include "runtime/leader_search.h"
 #include "runtime/revocation_set.h"
 #include "runtime/runtime.h"

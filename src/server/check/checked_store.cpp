@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/lifetime.h"
+#include "proto/message.pb.h"
 #include "runtime/timer.h"
 #include "server/check/record_checker.h"
 #include "server/participant/record_format.h"

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "model/identifiers.h"
+#include "proto/check.pb.h"
 #include "runtime/runtime.h"
 #include "server/requester.h"
 #include "storage/key_value_store.h"

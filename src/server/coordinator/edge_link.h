@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "proto/edge.pb.h"
+#include "proto/message.pb.h"
 #include "runtime/revocation_set.h"
 #include "runtime/runtime.h"
 #include "runtime/timer.h"

@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "base/serialization.h"
 #include "model/cluster_map.h"
+#include "proto/message.pb.h"
 #include "server/message_record.h"
 
 namespace epochfs::server {

@@ -3,6 +3,7 @@
 #include "base/serialization.h"
 #include "model/identifiers.h"
 #include "proto/coordinator_records.pb.h"
+#include "proto/message.pb.h"
 #include "runtime/revocation_set.h"
 #include "server/leader_context.h"
 #include "server/message_record.h"

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "lease/lease_segment.h"
+#include "proto/message.pb.h"
 #include "server/space/space_pool.h"
 
 namespace epochfs::server {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "model/cluster_map.h"
+#include "proto/message.pb.h"
 #include "server/node/map_exchange.h"
 
 namespace epochfs::server {

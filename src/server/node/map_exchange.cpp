@@ -6,6 +6,7 @@
 
 #include "model/cluster_map.h"
 #include "model/map_history.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::server {
 

@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "base/serialization.h"
 #include "proto/coordinator_records.pb.h"
+#include "proto/message.pb.h"
 #include "server/message_record.h"
 
 namespace epochfs::server {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::server {
 

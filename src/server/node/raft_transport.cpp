@@ -6,6 +6,7 @@
 #include "server/node/map_exchange.h"
 
 #include "model/cluster_map.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::server {
 

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "model/cluster_map.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::server {
 namespace {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <utility>
 
+#include "proto/message.pb.h"
 #include "server/node/map_exchange.h"
 
 namespace epochfs::server {

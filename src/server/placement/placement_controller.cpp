@@ -9,6 +9,7 @@
 
 #include "model/cluster_map.h"
 #include "model/map_history.h"
+#include "proto/message.pb.h"
 #include "server/placement/membership_request.h"
 #include "server/placement/placement_planner.h"
 

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "net/test_network.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::net {
 namespace {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "proto/message.pb.h"
 #include "simulation/violation.h"
 
 namespace epochfs {

@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "model/session_timing.h"
+#include "proto/message.pb.h"
 #include "simulation/violation.h"
 
 namespace epochfs {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "proto/message.pb.h"
 #include "simulation/trace.h"
 #include "simulation/violation.h"
 

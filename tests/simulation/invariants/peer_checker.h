@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "model/identifiers.h"
+#include "proto/peer.pb.h"
 #include "simulation/invariants/message_checker.h"
 
 namespace epochfs {

@@ -1,5 +1,6 @@
 #include "simulation/invariants/quorum_checker.h"
 
+#include "proto/message.pb.h"
 #include "simulation/violation.h"
 
 namespace epochfs {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string_view>
 
+#include "proto/message.pb.h"
 #include "raft/membership.h"
 #include "simulation/violation.h"
 

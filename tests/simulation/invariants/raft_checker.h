@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "proto/raft.pb.h"
 #include "simulated_cluster/simulated_cluster.h"
 #include "simulation/invariants/message_checker.h"
 

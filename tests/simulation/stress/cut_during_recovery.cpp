@@ -1,6 +1,7 @@
 #include <string>
 
 #include "model/session_timing.h"
+#include "proto/message.pb.h"
 #include "simulation/stress/stress_scenarios.h"
 #include "simulation/violation.h"
 
