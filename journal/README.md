@@ -1,0 +1,103 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their measurements, and what failed. It describes
+the code at that time; [the manual](../docs/architecture.md) describes the present.
+
+[bugs/](bugs/) has one file per bug, with its symptom, cause, fix and test.
+
+## Leases and sharing
+
+- [Leases](leases.md)
+- [Lease storage](lease-storage.md)
+- [Prefetch](prefetch.md)
+- [Records that a grant omits](omitted-records.md)
+- [Readers beside a writer](status-reads.md)
+- [Hot directories](hot-directories.md)
+- [Hot files, and changes on the servers](hot-files.md)
+- [Contended links and names](hot-names.md)
+- [File locks](file-locks.md)
+- [Isolations shorter than the lease](session-timeout.md)
+- [Office cuts and shared objects](office-cut.md)
+- [Timestamps](timestamps.md)
+- [Enforcing restricted credentials](trust.md)
+
+## The client
+
+- [The client's cache and operations](client.md)
+- [Packed records and the overlay](packed-store.md)
+- [Bounding the resident size of a mount](memory_limit.md)
+- [Wait queues](wait-queues.md)
+- [Throughput of one writer](write-throughput.md)
+- [Renaming and deleting more files than the cache holds](many-files.md)
+- [Data versions and the persistent cache](persistent-cache.md)
+- [The office cache](office-cache.md)
+
+## Saves and commits
+
+- [What `close` waits for](close-durability.md)
+- [The edge's log](edge-log.md)
+- [How long epochs are held, and how batches are cut](fold-time.md)
+- [Folding large files, compressing for the edges, and bounding the backlog](backlog.md)
+- [Commit protocol](commit-protocol.md)
+- [The cost of a commit](commit-performance.md)
+- [Large batches](large-batches.md)
+- [Flow control](flow-control.md)
+- [Deltas on the uplink](deltas.md)
+- [Eviction](eviction.md)
+- [The first error after a discard](discard-errors.md)
+
+## The kernel interface
+
+- [Keeping the kernel's caches coherent](kernel-interface.md)
+- [The cost of the kernel interface](kernel-performance.md)
+- [A build on saturated CPUs](saturated-cpus.md)
+- [Shared writable mappings](shared-mappings.md)
+- [Truncations of the page cache](page-cache-truncation.md)
+- [One rule for the kernel's size](resizes.md)
+- [A second ESTALE in a restarted call](restarted-calls.md)
+- [Rules that depend on the calling process](process-rules.md)
+- [Matching ext4](posix.md)
+
+## Storage and space
+
+- [Storage layout](storage-layout.md)
+- [Small writes](small-writes.md)
+- [Files larger than one server](large-files.md)
+- [Space](space.md)
+- [The space that cached pages need](held-space.md)
+
+## Replication and the network
+
+- [Consensus](consensus.md)
+- [Failover](failover.md)
+- [Slow tasks and the leadership](slow-tasks.md)
+- [Snapshot renewal](snapshot-renewal.md)
+- [Membership](membership.md)
+- [Restored servers](restored-servers.md)
+- [Transport](transport.md)
+
+## Operations
+
+- [Observing and deploying](operations.md)
+- [Settings that two nodes can disagree on](settings.md)
+- [Import](import.md)
+- [The local cluster and the cluster file](local_cluster.md)
+- [Start-up under CPU overload](slow-start.md)
+
+## Tests and reviews
+
+- [Simulation](simulation.md)
+- [A model of the kernel under the FUSE code](kernel-model.md)
+- [The independent check of the promises](promise-check.md)
+- [Review of changed tests](test-review.md)
+- [Design review](design-review.md)
+- [Last checks of 0.3.0](final-checks.md)
+- [The duration of test.sh](test-time.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [The benchmark suite](benchmark-suite.md)
+- [The figures of 0.1.0](performance-0.1.0.md)
+- [A whole office behind one link](office-builds.md)
+- [Scale: 1,000 clients, 20 servers, 40 million files](scale.md)
