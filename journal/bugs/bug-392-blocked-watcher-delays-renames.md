@@ -24,6 +24,8 @@ walk from the directory would stop programs that use neither the cut office nor 
 
 ## Tests
 
+`WatchingMounts.AMoveReachesAKernelWhoseRenameWaitsForACutOffice` checks the fix in the kernel model, and shows what remains.
+
 `tests/reproducers/programs/cut_office_stalls_unrelated_directory_renames.py` is an expected failure.
 
 The script passed in one of three later runs, so it is marked as a race.

@@ -30,6 +30,8 @@ already committed. Excluding that takes a cluster-wide lock, behind which a cut 
 
 ## Tests
 
+`WatchingMounts.ConcurrentMovesReachTheOtherKernelBeforeTheyReturn` shows what remains deterministically, in the kernel model.
+
 `tests/reproducers/programs/concurrent_renames_leave_old_parent.py` passes. With `--between-directories` it is an expected failure.
 
 ## Cost

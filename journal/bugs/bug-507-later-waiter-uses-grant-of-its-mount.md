@@ -20,6 +20,8 @@ A grant says whether other sessions wait. The mount then returns the range at th
 
 ## Tests
 
+`Locks.WaitersThatUnlockAtOnceAreServedInTheOrderOfTheirCalls` runs the case in the simulator, and fails without the fix.
+
 `tests/reproducers/programs/later_lock_waiter_uses_grant_of_its_mount.py` showed the bug for the tester, and
 passed with the fix.
 

@@ -31,5 +31,7 @@ the writer's next `rename` and detach mounts, as in bug 69.
 
 ## Tests
 
+`WatchingMounts.ARemovedWorkingDirectoryIsUnhashed` shows it deterministically, in the model of Linux 6.18. The model of 6.1 does not.
+
 `getcwd_names_recreated_directory.py` and `getcwd_names_removed_directory.py` in `tests/reproducers/programs` are
 expected failures.

@@ -125,6 +125,22 @@ TEST_F(Locks, LocalAndRemoteWaitersAreServedInTheOrderOfTheirCalls) {
   }
 }
 
+// Each unlock precedes the recall on behalf of the next waiter (bug 507).
+TEST_F(Locks, WaitersThatUnlockAtOnceAreServedInTheOrderOfTheirCalls) {
+  const std::array clients{&creator_, &first_, &second_, &first_, &creator_, &second_};
+  std::vector<std::shared_ptr<std::optional<LockResult>>> outcomes;
+  for (TestClient* client : clients) {
+    outcomes.push_back(
+        start_lock(*client, get_lock(kWholeExclusive, outcomes.size()), LockAction::kWait));
+    cluster_.run_for(1s);
+  }
+  for (uint64_t index = 0; index < clients.size(); ++index) {
+    ASSERT_TRUE(cluster_.get_world().run_until([&] { return is_granted(outcomes[index]); }, 5s))
+        << "index=" << index;
+    remove_locks(*clients.at(index), get_lock(kWholeExclusive, index));
+  }
+}
+
 TEST_F(Locks, ACreatorThatReturnedItsDelegationMustRequestItAgain) {
   const FileLock lock = make_lock(creator_.create_file("/d/new").value(), 1, kWholeExclusive);
   ASSERT_OK(creator_.flush_mutations());

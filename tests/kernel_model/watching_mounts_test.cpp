@@ -1,0 +1,150 @@
+// Two mounts whose calls wait for watchers. The expected failures are open bugs that real mounts
+// show only in some runs.
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "client/client_fixture.h"
+#include "kernel_model/linux/dentry_cache.h"
+#include "kernel_model/linux/path_calls.h"
+#include "kernel_model/simulated_mount.h"
+
+namespace epochfs::kernel_model {
+namespace {
+
+// What getcwd returns. It sends no request.
+std::string get_kernel_path(const Dentry& dentry) {
+  return dentry.parent == nullptr ? "" : get_kernel_path(*dentry.parent) + '/' + dentry.name;
+}
+
+class WatchingMounts : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const char* path :
+         {"/d/old", "/d/old/build", "/d/new", "/e", "/e/old", "/e/old/build", "/e/new"}) {
+      ASSERT_OK(remote_.create_directory(path));
+    }
+  }
+
+  void TearDown() override {
+    cluster_.heal_all_cuts();
+    is_stopping_ = true;
+    for (SimulatedMount* mount : {&first_mount_, &second_mount_}) {
+      Machine& machine = mount->get_machine();
+      run_until([&] {
+        mount->drop_dentries();
+        return !machine.scheduler.has_threads() && !machine.connection.has_requests();
+      });
+    }
+  }
+
+  void run_until(const std::function<bool()>& is_done) {
+    CHECK(cluster_.get_world().run_until(is_done, 120s));
+  }
+
+  void run_thread(Machine& machine, const std::function<void()>& body) {
+    bool is_done = false;
+    machine.scheduler.start_thread("program", [&] {
+      body();
+      is_done = true;
+    });
+    run_until([&] { return is_done; });
+  }
+
+  // A thread references the dentry until the end of the test.
+  const Dentry& open_directory(Machine& machine, const std::string& path) {
+    const Dentry* result = nullptr;
+    machine.scheduler.start_thread("shell", [&, &scheduler = machine.scheduler] {
+      const DentryPointer directory = walk_path(machine, path, /*is_forced=*/false).value();
+      result = directory.get();
+      while (!is_stopping_) {
+        scheduler.sleep_for(1s);
+      }
+    });
+    run_until([&] { return result != nullptr; });
+    return *result;
+  }
+
+  // Each mount moves a directory that the other has open, the second after `delay`. Returns the
+  // paths in the other kernel at the return of each rename.
+  std::vector<std::string> move_watched_directories(Duration delay) {
+    const Dentry& first_watched = open_directory(first_, "e/old/build");
+    const Dentry& second_watched = open_directory(second_, "d/old/build");
+    std::vector<std::string> paths;
+    first_.scheduler.start_thread("mv", [&] {
+      EXPECT_THAT(rename_entry(first_, "d/old/build", "d/new/build", 0), Succeeds());
+      paths.push_back(get_kernel_path(second_watched));
+    });
+    cluster_.run_for(delay);
+    second_.scheduler.start_thread("mv", [&] {
+      EXPECT_THAT(rename_entry(second_, "e/old/build", "e/new/build", 0), Succeeds());
+      paths.push_back(get_kernel_path(first_watched));
+    });
+    run_until([&] { return paths.size() == 2; });
+    return paths;
+  }
+
+  SimulatedCluster cluster_{{.site_count = 2}};
+  TestClient& remote_ = add_writer(cluster_, "/d");
+  History history_;
+  MountOptions options_{.kernel_version = kPruneVersion, .reclaim_interval = 50s};
+  SimulatedMount first_mount_{cluster_, 0, options_, history_};
+  SimulatedMount second_mount_{cluster_, 1, options_, history_};
+  Machine& first_ = first_mount_.get_machine();
+  Machine& second_ = second_mount_.get_machine();
+  bool is_stopping_ = false;
+};
+
+TEST_F(WatchingMounts, ConsecutiveMovesReachTheOtherKernelBeforeTheyReturn) {
+  EXPECT_THAT(move_watched_directories(5s), testing::Each(testing::EndsWith("/new/build")));
+}
+
+TEST_F(WatchingMounts, ConcurrentMovesReachTheOtherKernelBeforeTheyReturn) {
+  const std::vector<std::string> paths = move_watched_directories(0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(paths, testing::Each(testing::EndsWith("/new/build")))
+                              << "bug 504",
+                          "/old/build");
+}
+
+TEST_F(WatchingMounts, AMoveReachesAKernelWhoseRenameWaitsForACutOffice) {
+  TestClient& isolated = add_writer(cluster_, "/inbox", {.site_index = 1});
+  const Dentry& directory = open_directory(first_, "d/old/build");
+  open_directory(first_, "inbox");
+  ASSERT_OK(isolated.create_file("/inbox/build"));
+  cluster_.cut_site(1);
+  first_.scheduler.start_thread("mv", [this] {
+    EXPECT_FALSE(rename_entry(first_, "e/old/build", "inbox/build", 0));
+    EXPECT_TRUE(is_stopping_);
+  });
+  cluster_.run_for(1s);
+
+  const Duration start_time = cluster_.get_world().get_elapsed_time();
+  ASSERT_OK(remote_.rename_path("/d/old/build", "/d/new/build"));
+  EXPECT_LT(cluster_.get_world().get_elapsed_time() - start_time, 3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_kernel_path(directory), "/d/new/build") << "bug 392",
+                          "/d/old/build");
+}
+
+// getcwd fails with ENOENT only for an unhashed dentry.
+TEST_F(WatchingMounts, ARemovedWorkingDirectoryIsUnhashed) {
+  const Dentry& directory = open_directory(first_, "d/old/build");
+  const auto is_hashed = [&] {
+    return find_dentry({directory.parent, "build"}).get() == &directory;
+  };
+  run_thread(second_, [&] {
+    ASSERT_OK(remove_entry(second_, "d/old/build", /*is_directory=*/true));
+    ASSERT_OK(make_directory(second_, "d/old/build"));
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_hashed()) << "bug 664", "bug 664");
+
+  run_thread(first_, [&] { ASSERT_OK(stat_path(first_, "d/old/build")); });
+  EXPECT_FALSE(is_hashed());
+}
+
+}  // namespace
+}  // namespace epochfs::kernel_model
