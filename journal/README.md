@@ -74,6 +74,8 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 - [Snapshot renewal](snapshot-renewal.md)
 - [Membership](membership.md)
 - [Restored servers](restored-servers.md)
+- [Cluster ids](cluster-ids.md)
+- [The end of an upgrade](upgrade-end.md)
 - [Transport](transport.md)
 
 ## Operations

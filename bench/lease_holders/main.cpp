@@ -48,7 +48,7 @@ class LeaseHolder {
             renew_session();
             completion.set_value();
           },
-          nullptr);
+          nullptr, nullptr);
     });
     completion.get_future().wait();
     runtime.run_serialized([&] { opener.reset(); });  // Also waits until the callback has returned.

@@ -1,6 +1,6 @@
 # Bug 39: a restore cancelled later revocations
 
-Status: partly fixed.
+Status: fixed.
 
 ## Found by
 
@@ -23,13 +23,11 @@ file is enough.
 For a restore onto new machines, every `credential revoke` repeats all revocations of the authority, and
 `credential list` asks the cluster if it is given one.
 
-## What remains
+## Without any revocation file
 
-A restore that loses every such file needs the documented `credential revoke`. Without `--config`,
-`credential list` shows only what the authority has recorded. The servers then have exactly the state of the backup,
-so no server-side fix exists. Adopting
-the lists of mounts would let a revoked server that one mount has trusted revoke all members. A case of
-`test_revocation_survives_a_restore` is an expected failure.
+The servers then have exactly the state of the backup, so no server-side fix exists. Adopting the lists of mounts would let a revoked
+server that one mount has trusted revoke all members. [`epochfs restore`](../cluster-ids.md) therefore needs the authority, and its plan
+carries the revocations. That case of `test_revocation_survives_a_restore` was an expected failure, and passes with a plan.
 
 ## Failed attempt
 

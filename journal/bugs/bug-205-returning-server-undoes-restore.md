@@ -1,6 +1,6 @@
 # Bug 205: a server that returns after a restore erases later saves
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -47,10 +47,8 @@ With the comparison it ignored them.
 Each election of shard 0 creates a map version, and a file write for each replica. The map grows to about 2 KiB, and by
 16 bytes per election while a member is down. A copy of one disk from over 126 elections ago must be emptied.
 
-## What remains
+## Histories without an id
 
-A history that only releases before 0.3.0 have continued since the backup has no id, so it cannot be told from an old
-disk unless its map version reaches that of the first id, or its servers differ. What is left is a disk at the address of a
-member, which step 2 of the restore should have replaced. Its map equals that of a member that was down during the upgrade, and a newer log on
-such a member may be the last copy of committed changes. The older releases have stored nothing else that differs.
-`MapHistory.OfAnOlderReleaseDivergesFromARestoredOne` has that case as an expected failure.
+A history that only releases before 0.3.0 have continued has no origin, and its map can equal that of a member that was down during the upgrade.
+[`epochfs restore`](../cluster-ids.md) gives the restored cluster another cluster id, which excludes such a disk.
+`MapHistory.OfAnOlderReleaseDivergesFromARestoredOne` was an expected failure, and passes with that id.

@@ -1,6 +1,6 @@
 # Bug 304: a server that is down during an upgrade blocks upgraded mounts
 
-Status: open.
+Status: refused configuration.
 
 Found by an independent tester (a model) who tested the fix of [bug 13](bug-013-mount-on-partly-upgraded-cluster.md).
 
@@ -17,7 +17,7 @@ A mount needs format version 3, which waits for every server that is not removed
 None: the wait protects saved data. The server may return with 0.2.0, lead a shard, and reject or
 misread what a new mount has saved. Excluding it means raising the format, which would end the
 documented right to roll back until the last server is upgraded. The mount names the server and the
-remedy: start it with the new release, drain it, or replace it. Mounts of earlier releases keep
+remedy: start it with the new release, drain it, or replace it. Mounts of the previous release keep
 working and can start.
 
 Letting the mount use format version 2 was considered too. It relies on the servers to recover the edges of a session
@@ -26,8 +26,7 @@ have no watches, so it could overwrite the appends of other mounts.
 
 ## Tests
 
-`tests/reproducers/operator/down_server_blocks_upgraded_mounts.py` expects an immediate mount, and
-is an expected failure. `upgraded_mount_names_down_server.py` checks the message, and that the mount
+`upgraded_mount_names_down_server.py` checks the message, and that the mount
 works once the server has started.
 
 ## Cost

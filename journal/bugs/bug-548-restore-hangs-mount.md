@@ -1,6 +1,6 @@
 # Bug 548: a mount hangs after the restore of replaced servers
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -18,9 +18,12 @@ An attempt also asked the servers that the map of a bootstrap server names. It w
 mount cannot distinguish a restore from a test of a backup on removed servers during an outage of the present ones,
 and only waiting loses nothing in both cases.
 
+With [`epochfs restore`](../cluster-ids.md), the operator says which it is. A server of a replacement tells the mount so when that asks its listed
+addresses for a map. A mount that lists no restored server still waits, as in any outage.
+
 ## Tests
 
-`tests/reproducers/operator/restore_after_server_replacement_hangs_mount.py` is an expected failure.
+`tests/reproducers/operator/restore_after_server_replacement_hangs_mount.py` was an expected failure, and passes with a plan.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Bug 657: the test of a grown cluster's backup ends sessions in production
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -15,21 +15,18 @@ shard that the original added server led. The two maps had not diverged.
 
 ## Fix
 
-An added server ignores a server whose map has other addresses for all bootstrap servers that are not removed. An added server
-whose `--listen` differs from its address in the map refuses to start while another server answers at that address.
+[`epochfs restore`](../cluster-ids.md) with `--test` gives the copy another cluster id, and needs a new address for each added server. A copy without a plan
+does not start if its cluster file has other addresses for all bootstrap servers. An added server whose `--listen` differs from its address in
+the map refuses to start while another server answers at that address.
 
-## What remains
-
-The copy's map still names the original added servers, so the mounts and commands of the copy reach those. If all bootstrap
-servers are removed and the copy starts first, so do its servers. The copy would need a way to change those addresses, or a network of its own.
+A copy without a plan still starts if all bootstrap servers are removed and the original's added servers are down.
 
 ## Tests
 
-`tests/reproducers/operator/backup_test_of_grown_cluster_voids_leases.py` failed before the fix, and passes. So does
-`test_a_copy_of_a_running_added_server_does_not_start`. `test_a_command_for_the_copy_does_not_reach_the_original` is an expected failure.
+`tests/reproducers/operator/backup_test_of_grown_cluster_voids_leases.py` keeps the original's address in the plan, so only the id protects it.
+`test_a_command_for_the_copy_does_not_reach_the_original` was an expected failure, and passes with a plan.
 
 ## Cost
 
-If the cluster file changes the addresses of all bootstrap servers at once, an added server ignores the servers that run with the
-other version of the file, unless another added server has that version
-([bug 720](bug-720-changed-address-splits-grown-cluster.md)). The start of an added server takes 3 s more if its own address is silent.
+A cluster file that changes the addresses of all bootstrap servers needs `previous_servers`. The start of an added server takes 3 s more if its
+own address is silent.

@@ -1,6 +1,6 @@
 # Bug 671: after a restore, the edges keep epochs that `admin discard` cannot free
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -14,9 +14,10 @@ A shard never discards a log whose client has used a later state of that shard.
 
 ## Fix
 
-None remains. That rule keeps a copy of a backup from discarding the original's saved epochs. A final discard must not override it,
+The servers of [`epochfs restore`](../cluster-ids.md) with `--replace` make the edges discard all logs of the replaced cluster ids.
+
+The rule above keeps a copy of a backup from discarding the original's saved epochs. A final discard must not override it,
 because any request of the session's client also makes the discard final.
-To avoid the bug, unmount the mounts before the edges start.
 
 ## Failed attempts
 
@@ -26,9 +27,5 @@ has the same log and gets the same requests after a restore as from a copy whose
 
 ## Tests
 
-`tests/reproducers/operator/restore_leaves_refilled_edge_logs.py` is an expected failure.
+`tests/reproducers/operator/restore_leaves_refilled_edge_logs.py` was an expected failure, and passes with a plan.
 `Restore.AdminDiscardOnACopyKeepsTheEdgeLogOfASessionThatUsedALaterState` checks that the original keeps its epochs.
-
-## Cost
-
-Each such mount's backlog occupies the edges until they are emptied again.

@@ -32,3 +32,7 @@ bug 657 still passes.
 
 While a server is ignored, each shard sends one request per second to each other added server. Added servers ignore a moved
 bootstrap server until one of them has the new file. They could not reach it before that anyway.
+
+## Later change
+
+[Cluster ids](../cluster-ids.md) replaced the filter. If the last bootstrap server changes its address, the cluster file needs `previous_servers`.

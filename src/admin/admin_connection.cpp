@@ -8,6 +8,7 @@
 #include "client/link/replica_reply.h"
 #include "client/link/reply_error.h"
 #include "model/cluster_map.h"
+#include "model/restore_plan.h"
 #include "net/revocation_survey.h"
 #include "runtime/revocation_set.h"
 
@@ -47,6 +48,9 @@ Result<std::unique_ptr<AdminConnection>> AdminConnection::create(
     return make_error(std::errc::protocol_error, "the server sent an invalid cluster map");
   }
   connection->cluster_map_ = reply.cluster_map();
+  if (net::ThreadedRuntime& runtime = connection->runtime_; has_cluster_id(reply.cluster_map())) {
+    runtime.run_serialized([&] { runtime.set_cluster_id(get_cluster_id(reply.cluster_map())); });
+  }
   return connection;
 }
 

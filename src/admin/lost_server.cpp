@@ -17,7 +17,6 @@ namespace epochfs::admin {
 namespace {
 
 constexpr Duration kRepetitionInterval = std::chrono::milliseconds(500);
-constexpr std::string_view kUnknownRequestText = "message body=0 is not a request to a server";
 
 Result<void> check_servers(AdminConnection& connection, const std::vector<ServerId>& server_ids) {
   const proto::ClusterMap& map = connection.get_cluster_map();
@@ -60,13 +59,10 @@ Result<std::set<ShardId>> list_unfinished_shards(const proto::ClusterMap& map,
     }
   }
   for (const client::ReplicaReply& reply : replies) {
-    // Release 0.1.0 knows no declaration, and only its leader of a shard answers with a failure.
-    const bool is_from_old_leader =
-        !has_format_version(map, 2) && reply.message.failure().message() == kUnknownRequestText;
-    if (reply.message.has_failure() && !is_from_old_leader) {
+    if (reply.message.has_failure()) {
       return tl::unexpected(client::get_reply_error(reply.message));
     }
-    if ((reply.is_from_leader() || is_from_old_leader) &&
+    if (reply.is_from_leader() &&
         (!has_format_version(map, 2) ||
          !lists_lost_server(reply.message.not_leader().present_server_ids()))) {
       shard_ids.erase(reply.shard_id);

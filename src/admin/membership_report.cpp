@@ -168,6 +168,7 @@ bool has_unfinished_server(const proto::MembershipStatus& status) {
 Json describe_cluster(const proto::MembershipStatus& status) {
   Json report = {{"map_version", status.cluster_map().version()},
                  {"format_version", get_format_version(status.cluster_map())},
+                 {"min_peer_format_version", get_min_peer_format_version(status.cluster_map())},
                  {"settled", status.is_settled() && !has_unfinished_server(status)},
                  {"edges", describe_edges(status)}};
   for (const Json& edge : report["edges"]) {

@@ -203,6 +203,20 @@ Result<void> declare_lost(admin::AdminConnection& connection, const MembershipOp
   return {};
 }
 
+Result<void> finalize_upgrade(admin::AdminConnection& connection,
+                              const MembershipOptions& /*options*/) {
+  proto::Message request;
+  request.mutable_finalize_upgrade();
+  const Result<proto::Message> reply = connection.call_shard(kRootShardId, std::move(request));
+  if (!reply && reply.error().code == std::errc::invalid_argument) {
+    return make_error(std::errc::protocol_not_supported,
+                      "the leader of shard 0 runs an older release; upgrade all servers first");
+  }
+  RETURN_IF_ERROR(reply);
+  fmt::print("The upgrade is final. Mounts and edges of older releases are refused.\n");
+  return {};
+}
+
 }  // namespace
 
 void add_membership_commands(CLI::App& admin) {
@@ -254,6 +268,8 @@ void add_membership_commands(CLI::App& admin) {
   add_duration_option(lost, "--timeout", options->declaration_timeout,
                       "Fail if a shard has not recorded the loss after this long")
       ->default_str("1min");
+
+  add_command("finalize-upgrade", "Refuse mounts and edges of older releases", finalize_upgrade);
 
   CLI::App& add_edge = add_edge_command("add-edge", "Add edges to a site, which may be new");
   add_edge.add_option("ADDRESS", options->added_edge_addresses, "HOST:PORT");

@@ -18,6 +18,7 @@ void add_admin_command(CLI::App& parent);
 void add_bench_command(CLI::App& parent);
 void add_cluster_command(CLI::App& parent);
 void add_credential_command(CLI::App& parent);
+void add_restore_command(CLI::App& parent);
 void add_edge_command(CLI::App& parent);
 void add_flush_command(CLI::App& parent);
 void add_fsck_command(CLI::App& parent);

@@ -8,7 +8,6 @@
 #include "admin/revocation.h"
 #include "cli/command.h"
 #include "config/cluster_config.h"
-#include "model/cluster_map.h"
 #include "net/certificate_authority.h"
 #include "net/revocation_survey.h"
 
@@ -172,15 +171,6 @@ Result<void> revoke_credential(const RevokeOptions& options) {
   ASSIGN_OR_RETURN(const auto connection, connect_to_cluster(options, authority));
   if (revoked->role() == proto::ROLE_SERVER) {
     RETURN_IF_ERROR(admin::check_no_server_uses(*connection, options.credential_id));
-  }
-  if (revoked->role() == proto::ROLE_EDGE &&
-      !has_format_version(connection->get_cluster_map(), 2)) {
-    connection->refresh_cluster_map();
-    if (!has_format_version(connection->get_cluster_map(), 2)) {
-      return make_error(
-          std::errc::protocol_not_supported,
-          "servers of version 0.1.0 ignore the revocation of an edge; upgrade them first");
-    }
   }
   // A cluster that was restored onto other machines lacks the earlier revocations. Those of
   // servers are sent last, because they need an answer from every member.

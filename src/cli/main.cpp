@@ -63,6 +63,7 @@ void add_commands(CLI::App& app) {
   add_bench_command(app);
   add_admin_command(app);
   add_credential_command(app);
+  add_restore_command(app);
 }
 
 // CLI11 would read "--root=" as true, and take the next argument for the value of "--name=".

@@ -79,6 +79,31 @@ shared_cache::CacheServiceOptions fit_delta_cache_to_disk(const ServerOptions& o
           .peer_role = proto::ROLE_SERVER};
 }
 
+// A copy that kept its cluster id could end the sessions of its original.
+Result<void> check_bootstrap_addresses(const proto::ClusterMap& stored_map,
+                                       const config::ClusterConfig& config) {
+  std::optional<std::string> lost_address;
+  for (ServerId server_id = 0; server_id < stored_map.bootstrap_server_count(); ++server_id) {
+    const std::string& address = stored_map.server_addresses(static_cast<int>(server_id));
+    if (contains_server(stored_map.removed_server_ids(), server_id)) {
+      continue;  // The cluster file may list any address for it.
+    }
+    if (std::ranges::count(config.cluster_map.server_addresses(), address) != 0 ||
+        std::ranges::count(config.previous_server_addresses, address) != 0) {
+      return {};
+    }
+    lost_address = address;
+  }
+  if (!lost_address || stored_map.server_addresses_size() == 1) {
+    return {};
+  }
+  return make_error(std::errc::invalid_argument,
+                    "the cluster file has none of the server addresses of this data directory. For "
+                    "a copy of a backup, run `epochfs restore`. If the cluster itself has moved, "
+                    "add `previous_servers = [{:?}]` to the cluster file",
+                    *lost_address);
+}
+
 bool is_server_answering(net::ThreadedRuntime& runtime, const std::string& address) {
   std::promise<bool> promise;
   std::future<bool> future = promise.get_future();
@@ -121,6 +146,10 @@ Result<void> run_server(const ServerOptions& options) {
                    proto::ROLE_SERVER, make_identity(config, server_id)));
   ASSIGN_OR_RETURN(const std::optional<proto::ClusterMap> stored_map,
                    config::load_newest_cluster_map(options.daemon.data_directory));
+  if (stored_map) {
+    RETURN_IF_ERROR(check_bootstrap_addresses(*stored_map, config));
+    daemon.network->add_revocations(stored_map->restore_plan().revocations());
+  }
 
   const size_t replica_count = get_mean_replica_count(map);
   const uint64_t capacity_bytes =
@@ -162,8 +191,8 @@ Result<void> run_server(const ServerOptions& options) {
         address != options.daemon.network.listen_address &&
         is_server_answering(revocation_runtime, address)) {
       return make_error(std::errc::address_in_use,
-                        "--id {} has address={}, at which another server runs. A copy of a cluster "
-                        "with added servers needs a network that does not reach the original",
+                        "--id {} has address={}, at which another server runs. For a copy of a "
+                        "backup, run `epochfs restore`",
                         server_id, address);
     }
   }

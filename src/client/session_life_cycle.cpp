@@ -121,7 +121,8 @@ void SessionLifeCycle::open_session() {
   opener_ = std::make_unique<SessionOpener>(
       runtime_, options_, cluster_map_,
       [this](OpenedSession opened) { start_session(std::move(opened)); },
-      [this](const Error& error) { handle_refusal(error); });
+      [this](const Error& error) { handle_refusal(error); },
+      std::bind_front(&SessionLifeCycle::handle_history_loss, this));
 }
 
 void SessionLifeCycle::handle_refusal(const Error& error) {
@@ -148,7 +149,6 @@ void SessionLifeCycle::start_session(OpenedSession opened) {
   end_reason_.reset();
   is_epoch_rejected_ = false;
   is_recovery_cancelled_ = false;
-  opened.link->check_history(std::bind_front(&SessionLifeCycle::handle_history_loss, this));
   verifier_.start_session(opened, [this] { return session_->lease.is_valid(); });
   if (opened.server_time_ns) {
     clock_.record_sample(opened.request_time, *opened.server_time_ns);

@@ -128,12 +128,13 @@ Result<void> read_file_system_settings(const ConfigTable& table, proto::ClusterM
 Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const ConfigTable table, ConfigTable::load(path));
   RETURN_IF_ERROR(table.check_format_version(kFormatVersion));
-  RETURN_IF_ERROR(
-      table.check_keys({"format_version", "name", "servers", "shard_count", "replica_count",
-                        "lease", "rebuild_delay", "capacity", "root_uid", "root_gid", "site"}));
+  RETURN_IF_ERROR(table.check_keys({"format_version", "name", "servers", "previous_servers",
+                                    "shard_count", "replica_count", "lease", "rebuild_delay",
+                                    "capacity", "root_uid", "root_gid", "site"}));
   ClusterConfig config;
   ASSIGN_OR_RETURN(config.name, read_name(table));
   RETURN_IF_ERROR(read_nodes(table, config.cluster_map));
+  ASSIGN_OR_RETURN(config.previous_server_addresses, table.get_strings("previous_servers"));
   RETURN_IF_ERROR(place_shards(table, config.cluster_map));
   RETURN_IF_ERROR(read_file_system_settings(table, config.cluster_map));
   return config;

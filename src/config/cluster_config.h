@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "model/cluster_map.h"
@@ -14,6 +15,7 @@ namespace epochfs::config {
 struct ClusterConfig {
   std::string name;
   proto::ClusterMap cluster_map;
+  std::vector<std::string> previous_server_addresses;
 };
 
 // Reads and validates the file, and places the shards. The placement depends only on the numbers of

@@ -3,19 +3,23 @@
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/serialization.h"
 #include "base/whole_file.h"
 #include "model/cluster_map.h"
 #include "model/map_history.h"
+#include "model/restore_plan.h"
 
 namespace epochfs::config {
 namespace {
 
 constexpr std::string_view kFileName = "cluster-map";
 constexpr std::string_view kReplicaPrefix = "shard-";
+constexpr std::string_view kPlanFormatLine = "epochfs restore plan version 1\n";
 constexpr size_t kChecksumLineBytes = 17;
 
 // The line names the version of all the server's data, so that an older release refuses to start.
@@ -26,6 +30,34 @@ std::string make_format_line(uint32_t format_version) {
 // Every format version starts with this line.
 std::string prepend_checksum(std::string_view body) {
   return fmt::format("{:016x}\n{}", XXH3_64bits(body.data(), body.size()), body);
+}
+
+Result<void> check_restore_plan(const proto::ClusterMap& map, const proto::RestorePlan& plan) {
+  if (get_cluster_id(map) == plan.cluster_id() || replaces_cluster(map, plan.cluster_id())) {
+    return make_error(std::errc::invalid_argument,
+                      "the plan was already applied to this data, or is older than it. Each "
+                      "restore needs a new plan");
+  }
+  for (const proto::RestorePlan::ServerAddress& server : plan.server_addresses()) {
+    if (std::cmp_greater_equal(server.server_id(), map.server_addresses_size())) {
+      return make_error(std::errc::invalid_argument, "the backup has no server_id={}",
+                        server.server_id());
+    }
+  }
+  for (ServerId server_id = map.bootstrap_server_count();
+       plan.replaced_cluster_ids().empty() && std::cmp_less(server_id, map.server_addresses_size());
+       ++server_id) {
+    if (!contains_server(map.removed_server_ids(), server_id) &&
+        std::ranges::count(plan.server_addresses(), server_id,
+                           &proto::RestorePlan::ServerAddress::server_id) == 0) {
+      return make_error(
+          std::errc::invalid_argument,
+          "the test needs a plan with `--server {} ADDRESS` for the copy of the added "
+          "server at address={}",
+          server_id, map.server_addresses(static_cast<int>(server_id)));
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -82,6 +114,26 @@ std::filesystem::path get_replica_path(const std::filesystem::path& data_directo
   return data_directory / fmt::format("{}{}", kReplicaPrefix, shard_id);
 }
 
+Result<std::vector<std::filesystem::path>> list_replica_paths(
+    const std::filesystem::path& data_directory) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(data_directory, error), end;
+       !error && entry != end; entry.increment(error)) {
+    if (const std::string name = entry->path().filename();
+        !name.starts_with(kReplicaPrefix) ||
+        name.find_first_not_of("0123456789", kReplicaPrefix.size()) != std::string::npos) {
+      continue;
+    }
+    paths.push_back(entry->path());
+  }
+  if (error) {
+    return make_error(static_cast<std::errc>(error.value()), "cannot list path={:?}: {}",
+                      data_directory.string(), error.message());
+  }
+  return paths;
+}
+
 Result<void> store_replica_map(const std::filesystem::path& replica_directory,
                                const proto::ClusterMap& map) {
   ASSIGN_OR_RETURN(const auto stored_map, load_stored_cluster_map(replica_directory));
@@ -94,33 +146,62 @@ Result<std::optional<proto::ClusterMap>> load_newest_cluster_map(
     const std::filesystem::path& data_directory) {
   ASSIGN_OR_RETURN(auto newest_map, load_stored_cluster_map(data_directory));
   std::filesystem::path newest_path = data_directory;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(data_directory, error), end;
-       !error && entry != end; entry.increment(error)) {
-    if (const std::string name = entry->path().filename();
-        !name.starts_with(kReplicaPrefix) ||
-        name.find_first_not_of("0123456789", kReplicaPrefix.size()) != std::string::npos) {
-      continue;
-    }
-    ASSIGN_OR_RETURN(auto map, load_stored_cluster_map(entry->path()));
+  ASSIGN_OR_RETURN(const auto replica_paths, list_replica_paths(data_directory));
+  for (const std::filesystem::path& path : replica_paths) {
+    ASSIGN_OR_RETURN(auto map, load_stored_cluster_map(path));
     if (map && newest_map && have_diverged(*map, *newest_map)) {
       return make_error(
           std::errc::invalid_argument,
           "path={:?} does not share the history of path={:?}: one is from another file "
           "system, has changes that a restore undid, or is too old to be verified. "
-          "Move it out of the data directory",
-          entry->path().string(), newest_path.string());
+          "Repeat an interrupted `epochfs restore`, or else move it out of the data directory",
+          path.string(), newest_path.string());
     }
     if (map && (!newest_map || map->version() > newest_map->version())) {
       newest_map = std::move(map);
-      newest_path = entry->path();
+      newest_path = path;
     }
   }
-  if (error) {
-    return make_error(static_cast<std::errc>(error.value()), "cannot list path={:?}: {}",
-                      data_directory.string(), error.message());
-  }
   return newest_map;
+}
+
+Result<void> restore_cluster_maps(const std::filesystem::path& data_directory,
+                                  const proto::ClusterMap& file_map,
+                                  const proto::RestorePlan& plan) {
+  ASSIGN_OR_RETURN(const auto stored_map, load_stored_cluster_map(data_directory));
+  const proto::ClusterMap server_map = stored_map.value_or(file_map);
+  if (!have_same_bootstrap(server_map, file_map)) {
+    return make_error(std::errc::invalid_argument,
+                      "the backup differs from the cluster file in the number of servers, "
+                      "shard_count or replica_count");
+  }
+  RETURN_IF_ERROR(check_restore_plan(server_map, plan));
+  ASSIGN_OR_RETURN(auto directories, list_replica_paths(data_directory));
+  directories.push_back(data_directory);
+  for (const std::filesystem::path& directory : directories) {
+    ASSIGN_OR_RETURN(const auto map, load_stored_cluster_map(directory));
+    RETURN_IF_ERROR(store_cluster_map(
+        directory,
+        apply_restore_plan(apply_cluster_file(map.value_or(server_map), file_map), plan)));
+  }
+  return {};
+}
+
+Result<void> store_restore_plan(const std::filesystem::path& path, const proto::RestorePlan& plan) {
+  return create_private_file(
+      path, prepend_checksum(std::string(kPlanFormatLine) + serialize_message(plan)));
+}
+
+Result<proto::RestorePlan> load_restore_plan(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const std::string content, read_whole_file(path));
+  const std::string body = content.substr(std::min(kChecksumLineBytes, content.size()));
+  proto::RestorePlan plan;
+  if (content != prepend_checksum(body) || !body.starts_with(kPlanFormatLine) ||
+      !plan.ParseFromString(body.substr(kPlanFormatLine.size()))) {
+    return make_error(std::errc::invalid_argument, "path={:?} is damaged, or lacks format={:?}",
+                      path.string(), kPlanFormatLine);
+  }
+  return plan;
 }
 
 }  // namespace epochfs::config

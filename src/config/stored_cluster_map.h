@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <vector>
 
 #include "base/result.h"
 #include "model/identifiers.h"
@@ -21,11 +22,24 @@ namespace epochfs::config {
 // restored alone.
 [[nodiscard]] std::filesystem::path get_replica_path(const std::filesystem::path& data_directory,
                                                      ShardId shard_id);
+[[nodiscard]] Result<std::vector<std::filesystem::path>> list_replica_paths(
+    const std::filesystem::path& data_directory);
 // Does nothing if the copy has the origin of `map`.
 [[nodiscard]] Result<void> store_replica_map(const std::filesystem::path& replica_directory,
                                              const proto::ClusterMap& map);
 // Returns the newest map of a server and its replicas. Fails if two of them have diverged.
 [[nodiscard]] Result<std::optional<proto::ClusterMap>> load_newest_cluster_map(
     const std::filesystem::path& data_directory);
+
+// Applies `plan` to each map in the data directory of a stopped server. `file_map` is that of the
+// restored cluster's file. It can be repeated after an interruption.
+[[nodiscard]] Result<void> restore_cluster_maps(const std::filesystem::path& data_directory,
+                                                const proto::ClusterMap& file_map,
+                                                const proto::RestorePlan& plan);
+
+// Fails if `path` exists.
+[[nodiscard]] Result<void> store_restore_plan(const std::filesystem::path& path,
+                                              const proto::RestorePlan& plan);
+[[nodiscard]] Result<proto::RestorePlan> load_restore_plan(const std::filesystem::path& path);
 
 }  // namespace epochfs::config

@@ -11,6 +11,7 @@
 
 #include "base/probe.h"
 #include "edge/epoch_store.h"
+#include "model/cluster_map.h"
 #include "model/limits.h"
 #include "proto/message.pb.h"
 
@@ -32,6 +33,10 @@ class EdgeService final : public EdgeNode {
 
  private:
   struct Peer {
+    [[nodiscard]] uint64_t get_cluster_id() const {
+      return connection->get_peer_cluster_id().value_or(0);
+    }
+
     std::unique_ptr<Connection> connection;
     SessionLog* attached_log = nullptr;
     // The latest request that the scheduled progress report answers.
@@ -114,7 +119,7 @@ class EdgeService final : public EdgeNode {
         recover_session(peer, message.request_id(), message.edge_recover_request());
         return {};
       case proto::Message::kEdgeDiscard:
-        discard_session(peer.connection->get_peer_credential(), message.edge_discard());
+        discard_session(peer, message.edge_discard());
         return {};
       case proto::Message::kRevocations:
         for (const uint64_t credential_id : message.revocations().credential_ids()) {
@@ -135,7 +140,8 @@ class EdgeService final : public EdgeNode {
                         peer.attached_log->key.session_id);
     }
     const SessionLogKey key{request.session_id(),
-                            peer.connection->get_peer_credential().credential_id()};
+                            peer.connection->get_peer_credential().credential_id(),
+                            peer.get_cluster_id()};
     if (store_.find_log(key) == nullptr) {
       RETURN_IF_ERROR(check_capacity(0));
     }
@@ -212,6 +218,7 @@ class EdgeService final : public EdgeNode {
       reply.set_request_id(request_id);
       reply.mutable_edge_progress()->set_durable_sequence(log.get_durable_sequence());
       reply.mutable_edge_progress()->set_disk_id(store_.get_disk_id());
+      reply.mutable_edge_progress()->set_max_format_version(kLatestFormatVersion);
       reply.mutable_edge_progress()->set_is_fenced(log.is_fenced);
       reply.mutable_edge_progress()->set_fence_id(log.is_fenced ? log.fence_id : 0);
       peer.connection->send_message(std::move(reply));
@@ -225,14 +232,20 @@ class EdgeService final : public EdgeNode {
 
   void recover_session(Peer& peer, uint64_t request_id, const proto::EdgeRecoverRequest& request) {
     if (request.has_listed_shard_id()) {
+      for (const uint64_t cluster_id : request.replaced_cluster_ids()) {
+        store_.discard_logs_of_cluster(cluster_id);
+        store_.sync_changes([] {});
+      }
       proto::Message reply;
       reply.set_request_id(request_id);
-      store_.list_logs(request.listed_shard_id(), *reply.mutable_edge_recover_reply());
+      reply.mutable_edge_recover_reply()->set_max_format_version(kLatestFormatVersion);
+      store_.list_logs(peer.get_cluster_id(), request.listed_shard_id(),
+                       *reply.mutable_edge_recover_reply());
       peer.connection->send_message(std::move(reply));
       return;
     }
     PROBE("edge.recover");
-    const SessionLogKey key{request.session_id(), request.credential_id()};
+    const SessionLogKey key{request.session_id(), request.credential_id(), peer.get_cluster_id()};
     store_.fence_log(store_.find_or_create_log(key));
     store_.sync_changes(peer.lifetime.guard_callback(
         [this, &peer, request_id, key, after_sequence = request.after_sequence()] {
@@ -263,11 +276,14 @@ class EdgeService final : public EdgeNode {
   }
 
   // Only a server can create a log here, because this path ignores the capacity.
-  void discard_session(const proto::Credential& sender, const proto::EdgeDiscardRequest& request) {
+  void discard_session(const Peer& peer, const proto::EdgeDiscardRequest& request) {
+    const proto::Credential& sender = peer.connection->get_peer_credential();
+    const uint64_t cluster_id = peer.get_cluster_id();
     SessionLog* log =
         sender.role() == proto::ROLE_SERVER
-            ? &store_.find_or_create_log({request.session_id(), request.credential_id()})
-            : store_.find_log({request.session_id(), sender.credential_id()});
+            ? &store_.find_or_create_log(
+                  {request.session_id(), request.credential_id(), cluster_id})
+            : store_.find_log({request.session_id(), sender.credential_id(), cluster_id});
     if (log == nullptr) {
       return;
     }

@@ -122,6 +122,14 @@ void EpochStore::discard_log(SessionLog& log) {
   }
 }
 
+void EpochStore::discard_logs_of_cluster(uint64_t cluster_id) {
+  for (auto& [key, log] : logs_) {
+    if (key.cluster_id == cluster_id) {
+      discard_log(log);
+    }
+  }
+}
+
 void EpochStore::retain_log(SessionLog& log) {
   log.fence_id = ++last_fence_id_;
   if (!log.is_discarded && !log.is_retained) {
@@ -147,13 +155,15 @@ void EpochStore::sync_changes(Task on_synced) {
       }));
 }
 
-void EpochStore::list_logs(ShardId shard_id, proto::EdgeRecoverReply& reply) const {
+void EpochStore::list_logs(uint64_t cluster_id, ShardId shard_id,
+                           proto::EdgeRecoverReply& reply) const {
   for (auto entry = logs_.lower_bound({make_id(shard_id, 1), 0});
        entry != logs_.end() && get_shard_id(entry->first.session_id) == shard_id &&
        std::cmp_less(reply.logs_size(), options_.retained_log_count);
        ++entry) {
     if (const SessionLog& log = entry->second;
-        !log.epochs.empty() || (!log.is_discarded && !log.is_retained)) {
+        log.key.cluster_id == cluster_id &&
+        (!log.epochs.empty() || (!log.is_discarded && !log.is_retained))) {
       proto::EdgeLogSummary& summary = *reply.add_logs();
       summary.set_session_id(log.key.session_id);
       summary.set_credential_id(log.key.credential_id);
@@ -190,7 +200,7 @@ void EpochStore::replay_record(Position position, std::string_view bytes) {
   if (logs_.empty()) {
     trim_position_ = position;
   }
-  const SessionLogKey key{record.session_id(), record.credential_id()};
+  const SessionLogKey key{record.session_id(), record.credential_id(), record.cluster_id()};
   SessionLog& log = logs_[key];
   log.key = key;
   log.committed_sequence = std::max(log.committed_sequence, record.committed_sequence());
@@ -235,6 +245,7 @@ void EpochStore::write_state(SessionLog& log) { write_record(log, {}); }
 void EpochStore::write_record(SessionLog& log, proto::EdgeLogRecord record) {
   record.set_session_id(log.key.session_id);
   record.set_credential_id(log.key.credential_id);
+  record.set_cluster_id(log.key.cluster_id);
   record.set_committed_sequence(log.committed_sequence);
   record.set_is_fenced(log.is_fenced);
   record.set_is_discarded(log.is_discarded);

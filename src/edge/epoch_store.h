@@ -15,10 +15,12 @@
 
 namespace epochfs::edge {
 
-// The credential is part of the key, so that no client can reach the log of another.
+// The credential is part of the key, so that no client can reach the log of another. So is the
+// cluster, because a restored copy has the sessions of its original.
 struct SessionLogKey {
   SessionId session_id = 0;
   uint64_t credential_id = 0;
+  uint64_t cluster_id = 0;
 
   friend auto operator<=>(const SessionLogKey&, const SessionLogKey&) = default;
 };
@@ -89,6 +91,7 @@ class EpochStore {
   void lift_fence(SessionLog& log, uint64_t fence_id);
   // Fences `log` and drops its epochs.
   void discard_log(SessionLog& log);
+  void discard_logs_of_cluster(uint64_t cluster_id);
   // Fences `log`, whose session has ended on servers that may be a restored copy.
   void retain_log(SessionLog& log);
   void revoke_credential(uint64_t credential_id);
@@ -96,7 +99,7 @@ class EpochStore {
   void sync_changes(Task on_synced);
 
   // Adds the logs of the shard's sessions, up to `retained_log_count`; see proto::EdgeLogSummary.
-  void list_logs(ShardId shard_id, proto::EdgeRecoverReply& reply) const;
+  void list_logs(uint64_t cluster_id, ShardId shard_id, proto::EdgeRecoverReply& reply) const;
   // Returns a run from `after_sequence` + 1, bounded by `recover_reply_bytes`.
   [[nodiscard]] std::vector<proto::EdgeEpoch> read_epochs(const SessionLog& log,
                                                           Sequence after_sequence) const;

@@ -19,6 +19,8 @@ inline constexpr uint32_t kMaxEdgesPerSite = 9;
 inline constexpr size_t kMaxClusterNameLength = 63;
 // The newest version of the stored formats that this program reads and writes.
 inline constexpr uint32_t kLatestFormatVersion = 4;
+// That of the previous release. No process of an older one is admitted.
+inline constexpr uint32_t kPreviousFormatVersion = kLatestFormatVersion - 1;
 
 [[nodiscard]] inline uint32_t get_format_version(const proto::ClusterMap& map) {
   return std::max(map.format_version(), 1U);
@@ -31,6 +33,10 @@ inline constexpr uint32_t kLatestFormatVersion = 4;
 [[nodiscard]] inline bool has_format_version(const proto::ClusterMap& map,
                                              uint32_t format_version) {
   return get_format_version(map) >= format_version;
+}
+// The version that a mount or an edge must support.
+[[nodiscard]] inline uint32_t get_min_peer_format_version(const proto::ClusterMap& map) {
+  return std::max(map.min_peer_format_version(), kPreviousFormatVersion);
 }
 
 // The names of clusters and sites consist of ASCII letters, digits, '-', '_' and '.'.

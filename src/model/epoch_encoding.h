@@ -9,9 +9,6 @@
 
 namespace epochfs {
 
-// Release 0.1.0 cannot recover a compressed epoch.
-inline constexpr uint32_t kCompressedEpochFormatVersion = 2;
-
 // The backlog and the edges keep an epoch as a serialized ChangeSet, or as a zstd frame of one.
 // Returns the serialized ChangeSet, which is a view of `encoded` or of `buffer`.
 [[nodiscard]] inline Result<std::string_view> decode_epoch(std::string_view encoded,

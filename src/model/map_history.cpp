@@ -4,6 +4,8 @@
 #include <optional>
 #include <utility>
 
+#include "model/restore_plan.h"
+
 namespace epochfs {
 namespace {
 
@@ -61,6 +63,10 @@ bool may_follow_from(const proto::ClusterMap& map, uint64_t version, uint64_t or
 }
 
 bool have_diverged(const proto::ClusterMap& map, const proto::ClusterMap& other) {
+  if (has_cluster_id(map) && has_cluster_id(other) &&
+      get_cluster_id(map) != get_cluster_id(other)) {
+    return true;
+  }
   const proto::ClusterMap& older = map.version() < other.version() ? map : other;
   const proto::ClusterMap& newer = map.version() < other.version() ? other : map;
   if (older.origins().empty() && older.version() != 0 && !extends_server_list(newer, older)) {

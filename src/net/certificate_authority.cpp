@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <tuple>
 
 #include "base/whole_file.h"
@@ -122,6 +123,28 @@ Result<void> CertificateAuthority::record_revocation(uint64_t credential_id) con
 bool CertificateAuthority::is_revoked(uint64_t credential_id) const {
   std::error_code ignored_error;
   return std::filesystem::exists(get_revocation_path(credential_id), ignored_error);
+}
+
+Result<uint64_t> CertificateAuthority::issue_cluster_id() const {
+  const uint64_t cluster_id = generate_serial_number();
+  RETURN_IF_ERROR(
+      replace_file(directory_ / kIssuedDirectoryName / fmt::format("{}.cluster", cluster_id), ""));
+  return cluster_id;
+}
+
+Result<std::vector<uint64_t>> CertificateAuthority::list_cluster_ids() const {
+  const std::filesystem::path directory = directory_ / kIssuedDirectoryName;
+  std::error_code error;
+  std::vector<uint64_t> cluster_ids;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    if (entry.path().extension() == ".cluster") {
+      cluster_ids.push_back(std::strtoull(entry.path().stem().c_str(), nullptr, 10));
+    }
+  }
+  if (error) {
+    return make_directory_error(directory, error);
+  }
+  return cluster_ids;
 }
 
 std::filesystem::path CertificateAuthority::get_revocation_path(uint64_t credential_id) const {

@@ -37,6 +37,10 @@ class CertificateAuthority {
   [[nodiscard]] Result<void> record_revocation(uint64_t credential_id) const;
   [[nodiscard]] bool is_revoked(uint64_t credential_id) const;
 
+  // Records a new random cluster id in the directory, and returns it.
+  [[nodiscard]] Result<uint64_t> issue_cluster_id() const;
+  [[nodiscard]] Result<std::vector<uint64_t>> list_cluster_ids() const;
+
  private:
   CertificateAuthority(std::filesystem::path directory, std::shared_ptr<const PemBundle> bundle);
 

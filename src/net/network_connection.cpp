@@ -23,6 +23,9 @@ NetworkConnection::~NetworkConnection() {
 
 std::shared_ptr<Channel> NetworkConnection::create_channel(asio::io_context& bulk_context,
                                                            const proto::ConnectionHello& hello) {
+  if (!hello.is_cluster_unknown()) {
+    peer_cluster_id_ = hello.cluster_id();
+  }
   Channel::Callbacks callbacks{
       .on_established = lifetime_.guard_callback(
           [this](proto::Credential credential) { peer_credential_ = std::move(credential); }),

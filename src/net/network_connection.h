@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/lifetime.h"
@@ -26,6 +27,9 @@ class NetworkConnection final : public Connection {
   void send_shared_message(std::shared_ptr<const proto::Message> message) override;
   void set_stall_message(const std::shared_ptr<const proto::Message>& message) override;
   [[nodiscard]] const proto::Credential& get_peer_credential() const override;
+  [[nodiscard]] std::optional<uint64_t> get_peer_cluster_id() const override {
+    return peer_cluster_id_;
+  }
   [[nodiscard]] uint64_t get_sent_bytes() const override { return counters_->sent_bytes; }
   [[nodiscard]] uint64_t get_received_bytes() const override { return counters_->received_bytes; }
 
@@ -41,6 +45,7 @@ class NetworkConnection final : public Connection {
   RevocationRegistry& revocations_;
   const std::string peer_address_;
   proto::Credential peer_credential_;
+  std::optional<uint64_t> peer_cluster_id_;
   const std::shared_ptr<TrafficCounters> counters_;
   std::weak_ptr<Channel> channel_;
   // Shared with a running handler, which may destroy this object.

@@ -15,16 +15,20 @@ namespace {
 // Limit on the part of ConnectOptions::idle_timeout that connecting may take.
 constexpr Duration kMaxConnectTimeout = std::chrono::seconds(30);
 
-proto::ConnectionHello make_hello(const ConnectOptions& options) {
+proto::ConnectionHello make_hello(const ConnectOptions& options,
+                                  std::optional<uint64_t> cluster_id) {
   proto::ConnectionHello hello;
   hello.set_service_id(options.service_id);
   hello.set_is_bulk(options.is_bulk);
   hello.set_is_compressed(options.is_compressed);
   hello.set_idle_timeout_ms(options.idle_timeout / std::chrono::milliseconds(1));
+  hello.set_cluster_id(cluster_id.value_or(0));
+  hello.set_is_cluster_unknown(!cluster_id);
   return hello;
 }
 
 void establish_channel(NodeResources& resources, const ConnectOptions& options,
+                       const proto::ConnectionHello& hello,
                        const std::shared_ptr<TrafficCounters>& counters,
                        const std::shared_ptr<Channel>& channel) {
   const asio::any_io_executor strand = asio::make_strand(resources.bulk_threads.get_executor());
@@ -49,7 +53,7 @@ void establish_channel(NodeResources& resources, const ConnectOptions& options,
         }
         start_connecting_handshake(context,
                                    {std::move(*stream), strand, deadline, counters, on_established},
-                                   options.peer_role, make_hello(options));
+                                   options.peer_role, hello);
       });
 }
 
@@ -141,8 +145,9 @@ std::unique_ptr<Connection> ServiceRuntime::connect(const ConnectOptions& option
   auto connection = std::make_unique<NetworkConnection>(
       *this, loop_, resources_.revocations, options.address, proto::Credential(), counters);
   if (loop_.check_is_running()) {
-    establish_channel(resources_, options, counters,
-                      connection->create_channel(resources_.bulk_threads, make_hello(options)));
+    const proto::ConnectionHello hello = make_hello(options, cluster_id_);
+    establish_channel(resources_, options, hello, counters,
+                      connection->create_channel(resources_.bulk_threads, hello));
   }
   return connection;
 }

@@ -42,6 +42,7 @@ class ServiceRuntime final : public ThreadedRuntime {
   void run_in_background(Task work, Task on_done) override;
   [[nodiscard]] std::unique_ptr<Connection> connect(const ConnectOptions& options) override;
   void set_accept_handler(AcceptHandler handler) override { accept_handler_ = std::move(handler); }
+  void set_cluster_id(uint64_t cluster_id) override { cluster_id_ = cluster_id; }
   [[nodiscard]] std::optional<proto::CredentialRevocations> list_revocations() const override {
     return resources_.revocations.list_revocations();
   }
@@ -52,6 +53,7 @@ class ServiceRuntime final : public ThreadedRuntime {
   const uint32_t service_id_;
   NodeResources& resources_;
   AcceptHandler accept_handler_;
+  std::optional<uint64_t> cluster_id_;
   EventLoop loop_;
   TimerQueue timers_;
   BackgroundPool background_pool_;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -60,6 +61,8 @@ class Connection {
 
   // Valid on an accepted connection, and on any connection that has delivered a message.
   [[nodiscard]] virtual const proto::Credential& get_peer_credential() const = 0;
+  // Of an accepted connection. See Runtime::set_cluster_id.
+  [[nodiscard]] virtual std::optional<uint64_t> get_peer_cluster_id() const { return {}; }
   // Bytes written to and read from the network, after compression.
   [[nodiscard]] virtual uint64_t get_sent_bytes() const = 0;
   [[nodiscard]] virtual uint64_t get_received_bytes() const = 0;

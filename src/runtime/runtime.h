@@ -43,6 +43,9 @@ class Runtime {
   [[nodiscard]] virtual std::unique_ptr<Connection> connect(const ConnectOptions& options) = 0;
   // Receives the authenticated connections that name this runtime's service id.
   virtual void set_accept_handler(AcceptHandler handler) = 0;
+  // The handshake of each later connection names this cluster; see model/restore_plan.h. Until the
+  // first call it names none.
+  virtual void set_cluster_id(uint64_t cluster_id) = 0;
   // Those that servers have sent to any service of this node. A server keeps them across a restore.
   // Absent if the runtime's servers have no RevocationService, as in the simulator.
   [[nodiscard]] virtual std::optional<proto::CredentialRevocations> list_revocations() const {

@@ -1,6 +1,4 @@
-// Servers that are restored from an earlier copy while their clients keep running.
-#include <gtest/gtest-spi.h>
-
+// Servers that go back to an earlier copy without `epochfs restore`, while their clients run.
 #include <map>
 
 #include "client/client_fixture.h"
@@ -315,47 +313,6 @@ TEST_F(Restore, RecoveryIgnoresEpochsThatFollowAnUndoneChange) {
   writer.crash_client();
   restore_servers();
   EXPECT_THAT(cluster_.add_client().list_directory("/d").value(), ElementsAre("public"));
-}
-
-class RestoreWithoutAnEdge : public Restore {
- protected:
-  // Returns the state of a dead client's session after the restore. Edge 2 does not return.
-  proto::SessionState restore_session(uint32_t emptied_edge_count, bool has_later_client) {
-    TestClient& writer = add_writer(cluster_, "/d", {.client = {.home_shard_id = 1}});
-    write_file(writer, "/d/file");
-    const SessionId session_id = writer.get_status().session_id;
-    writer.crash_client();
-    copy_servers();
-    TestClient& later_client = add_client(1);
-    EXPECT_TRUE(later_client.get_attributes("/"));
-    if (!has_later_client) {
-      later_client.crash_client();
-    }
-    for (uint32_t index = 0; index < 3; ++index) {
-      cluster_.get_edge(0, index).crash_host();
-      if (index < emptied_edge_count) {
-        cluster_.get_edge(0, index).replace_disk({});
-      }
-    }
-    cluster_.get_edge(0, 0).restart_host();
-    cluster_.get_edge(0, 1).restart_host();
-    restore_servers();
-    cluster_.run_for(100s);
-    return cluster_.query_session(session_id).value();
-  }
-};
-
-TEST_F(RestoreWithoutAnEdge, EvictsTheSessionsOfTheBackup) {
-  EXPECT_TRUE(restore_session(2, /*has_later_client=*/true).is_evicted());
-}
-
-TEST_F(RestoreWithoutAnEdge, WaitsIfOnlyAMinorityOfTheEdgesIsEmpty) {
-  EXPECT_EQ(restore_session(1, /*has_later_client=*/true).phase(), proto::SESSION_PHASE_RECOVERING);
-}
-
-TEST_F(RestoreWithoutAnEdge, EvictsThemIfNoClientRevealsTheRestore) {
-  const bool is_evicted = restore_session(2, /*has_later_client=*/false).is_evicted();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_evicted) << "bug 102", "bug 102");
 }
 
 TEST_F(Restore, TheOriginalRecoversASessionThatACopyHasRecovered) {

@@ -119,6 +119,14 @@ class Cluster:
         credential = f"--credential={self.directory / 'credentials' / 'admin.pem'}"
         return run_epochfs("admin", *arguments, config, credential, check=check)
 
+    def restore_servers(self, plan_path: Path) -> None:
+        """Makes the data directories of the stopped servers replace their original."""
+        run_epochfs(
+            *("restore", plan_path, *self.directory.glob("data/server-*"), "--replace"),
+            f"--config={self.directory}/cluster.toml",
+            f"--authority={self.directory}/authority",
+        )
+
     def get_address(self, name: str) -> str:
         return str(self._get_cluster_status()["nodes"][name]["address"])
 

@@ -1,4 +1,4 @@
-"""A copy of a grown cluster's backup runs on other addresses, beside the original."""
+"""`epochfs restore`, and copies of a backup that run on other addresses beside the original."""
 
 import shutil
 import socket
@@ -25,13 +25,18 @@ def get_unused_address(host):
         return f"{host}:{listener.getsockname()[1]}"
 
 
-@contextmanager
-def run_copy(cluster, directory):
-    """Yields the log of the copy once it leads the shard or has exited."""
+def write_config_of_copy(cluster, directory):
+    """Returns an address for the copy of server 1, which replaces that of the removed server 0."""
     original_address = cluster.get_address("server-0")
     address = get_unused_address(original_address.split(":")[0])
     config_text = (cluster.directory / "cluster.toml").read_text()
     (directory / "copy.toml").write_text(config_text.replace(original_address, address))
+    return address
+
+
+@contextmanager
+def run_copy(cluster, directory, address):
+    """Yields the log of the copy once it leads the shard or has exited."""
     command = [
         *(EPOCHFS, "server", "--id=1", f"--listen={address}", "--metrics=none"),
         *("--config", directory / "copy.toml", "--data-directory", directory / "copy"),
@@ -48,13 +53,11 @@ def run_copy(cluster, directory):
 
 def test_a_copy_of_a_running_added_server_does_not_start(grown_cluster, tmp_path):
     grown_cluster.up()
-    with run_copy(grown_cluster, tmp_path) as log_text:
+    address = write_config_of_copy(grown_cluster, tmp_path)
+    with run_copy(grown_cluster, tmp_path, address) as log_text:
         assert "at which another server runs" in log_text
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="bug 657: the copy's map names the original"
-)
 def test_a_command_for_the_copy_does_not_reach_the_original(grown_cluster, tmp_path):
     (tmp_path / "source").mkdir()
 
@@ -65,8 +68,51 @@ def test_a_command_for_the_copy_does_not_reach_the_original(grown_cluster, tmp_p
             check=False,
         )
 
-    with run_copy(grown_cluster, tmp_path):
+    address = write_config_of_copy(grown_cluster, tmp_path)
+    options = [tmp_path / "copy", "--test", "--config", tmp_path / "copy.toml"]
+    options += ["--authority", grown_cluster.directory / "authority"]
+    result = run_epochfs("restore", tmp_path / "incomplete.plan", *options, check=False)
+    assert result.returncode == 1 and "`--server 1 ADDRESS`" in result.stderr
+    run_epochfs("restore", tmp_path / "test.plan", *options, "--server", 1, address)
+
+    with run_copy(grown_cluster, tmp_path, address):
         grown_cluster.up()
-        import_directory("/tree", tmp_path / "copy.toml")
-    if import_directory("/tree/child", grown_cluster.directory / "cluster.toml").returncode == 0:
-        pytest.fail("the original has the directory that was imported into the copy")
+        assert import_directory("/tree", tmp_path / "copy.toml").returncode == 0
+    assert import_directory("/tree/child", grown_cluster.directory / "cluster.toml").returncode == 1
+
+
+def test_a_copy_on_other_addresses_needs_a_restore(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1, shards=1, edges=0, mounts=0, **{"spare-servers": 1})
+    cluster.run_admin("add-server", cluster.get_address("server-1"))
+    cluster.run_admin("status", "--wait=2min")
+    cluster.down()
+    shutil.copytree(cluster.directory / "data/server-1", tmp_path / "copy")
+
+    with run_copy(cluster, tmp_path, write_config_of_copy(cluster, tmp_path)) as log_text:
+        assert "run `epochfs restore`" in log_text and "previous_servers" in log_text
+
+
+def test_restore_refuses_bad_input_and_changes_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1, shards=1, edges=0, mounts=0)
+    data_directory, plan_path = cluster.directory / "data/server-0", tmp_path / "restore.plan"
+    authority_option = f"--authority={cluster.directory}/authority"
+
+    def run_restore(*arguments, plan=plan_path):
+        config_option = f"--config={cluster.directory}/cluster.toml"
+        result = run_epochfs("restore", plan, *arguments, config_option, check=False)
+        assert (result.returncode == 0) == (result.stderr == "")
+        return result.stderr
+
+    assert "--replace or --test" in run_restore(authority_option)
+    assert "an added server" in run_restore(authority_option, "--test", "--server", 0, "host:1")
+    assert run_restore(authority_option, "--replace") == ""
+    assert "exists" in run_restore(authority_option, "--replace")
+    assert "a server is running" in run_restore(data_directory)
+    cluster.down()
+    original_map = (data_directory / "cluster-map").read_bytes()
+    assert "not the data directory of a server" in run_restore(tmp_path)
+    (tmp_path / "damaged.plan").write_bytes(plan_path.read_bytes()[:-1])
+    assert "is damaged" in run_restore(data_directory, plan=tmp_path / "damaged.plan")
+    assert (data_directory / "cluster-map").read_bytes() == original_map
+    assert run_restore(data_directory) == ""
+    assert "needs a new plan" in run_restore(data_directory)

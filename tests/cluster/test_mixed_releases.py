@@ -1,4 +1,4 @@
-"""Clusters in which the binaries of earlier releases run beside the current one."""
+"""Clusters in which the binary of the previous release runs beside the current one."""
 
 import json
 import os
@@ -8,16 +8,16 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import REPOSITORY, TIMEOUT_SECONDS, wait_until
+from harness import EPOCHFS, REPOSITORY, TIMEOUT_SECONDS, wait_until
 from posix_support import make_mount_command, needs_root
 from test_upgrade import Workload
 
 pytestmark = needs_root
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0"])
-def old_binary(request):
-    path = REPOSITORY / "build-releases" / request.param / "epochfs"
+@pytest.fixture
+def old_binary():
+    path = REPOSITORY / "build-releases/0.3.0/epochfs"
     if not path.exists():
         pytest.skip(f"{path} is not built")
     return path
@@ -35,7 +35,18 @@ def get_membership(cluster):
     return json.loads(cluster.run_admin("status", "--json").stdout)
 
 
-def test_rolling_upgrade_under_load_causes_no_error(old_cluster):
+def get_mount_error(cluster, binary, directory):
+    path = directory / "mount"
+    path.mkdir()
+    command = [binary, *make_mount_command(cluster, path)[1:]]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    if result.returncode == 0:
+        subprocess.run(["umount", path], check=True)
+    assert result.returncode != 0
+    return result.stderr
+
+
+def test_rolling_upgrade_under_load_causes_no_error(old_cluster, old_binary, tmp_path):
     cluster = old_cluster
     first, second = cluster.mounts
     workload = Workload(first / "a", second / "a")
@@ -50,6 +61,7 @@ def test_rolling_upgrade_under_load_causes_no_error(old_cluster):
         try:
             for name in [f"{role}-{index}" for role in ("server", "edge") for index in range(3)]:
                 wait_for_progress()
+                assert cluster.run_admin("finalize-upgrade", check=False).returncode == 1
                 cluster.kill_node(name, signal.SIGTERM)
                 cluster.up()
             wait_until(lambda: get_membership(cluster)["format_version"] == 4)
@@ -67,8 +79,13 @@ def test_rolling_upgrade_under_load_causes_no_error(old_cluster):
             os.pwrite(file.fileno(), b"x", index)
     assert (second / "reserved").read_bytes() == b"xxxx".ljust(4 << 20, b"\0")
 
+    session_id = str(cluster.get_status(0)["session"]["session_id"])
+    assert session_id in cluster.run_admin("finalize-upgrade", check=False).stderr
+    assert get_membership(cluster)["min_peer_format_version"] == 3
     cluster.kill_node("mount-0", signal.SIGTERM)
     cluster.up()
+    cluster.run_admin("finalize-upgrade")
+    assert "install the release of the servers" in get_mount_error(cluster, old_binary, tmp_path)
     numbers = (first / "a/journal").read_text().split()
     assert numbers == [str(number) for number in range(workload.completed_count)]
     cluster.check_file_system(0)
@@ -79,14 +96,18 @@ def test_mount_is_refused_while_one_server_is_not_upgraded(old_cluster, tmp_path
     for server_id in {0, 1, 2} - {old_server_id}:
         old_cluster.kill_node(f"server-{server_id}", signal.SIGTERM)
     old_cluster.up()
-    path = tmp_path / "mount"
-    path.mkdir()
 
-    result = subprocess.run(make_mount_command(old_cluster, path), capture_output=True, text=True)
+    assert "older release" in get_mount_error(old_cluster, EPOCHFS, tmp_path)
 
-    if result.returncode == 0:
-        subprocess.run(["umount", path], check=True)
-    assert result.returncode != 0 and "older release" in result.stderr
+
+def test_restored_cluster_refuses_the_previous_release(old_cluster, old_binary, tmp_path):
+    (old_cluster.mounts[0] / "file").write_text("content")
+    old_cluster.down()
+    old_cluster.restore_servers(tmp_path / "restore.plan")
+    old_cluster.up()
+
+    assert (old_cluster.mounts[1] / "file").read_text() == "content"
+    assert "release 0.4.0 or later" in get_mount_error(old_cluster, old_binary, tmp_path)
 
 
 def test_old_server_with_an_empty_disk_takes_no_part(old_binary, start_cluster, tmp_path):

@@ -52,7 +52,7 @@ def expect_acceptance(*values, reason):
     [
         (True, False),
         (False, True),
-        expect_acceptance(False, False, reason="bug 39: no restored server has the revocation"),
+        (False, False),
     ],
 )
 def test_revocation_survives_a_restore(
@@ -78,14 +78,16 @@ def test_revocation_survives_a_restore(
     # One server's list is enough.
     for index in range(2 if has_same_machines else 3):
         (cluster.directory / f"credentials/server-{index}.pem.revocations").unlink(missing_ok=True)
+    if not has_same_machines and not repeats_revocation:
+        cluster.restore_servers(tmp_path / "restore.plan")
     cluster.up()
 
     if repeats_revocation:
         result = run_epochfs("credential", "list", authority, *get_cluster_options(cluster))
         assert "revoked" not in result.stdout and "lost revocations" in result.stderr
         assert revoke_credential(cluster, ids["other"]).returncode == 0
-    elif not has_same_machines and not is_refused():
-        raise RevokedCredentialAccepted
+    elif not has_same_machines:
+        assert is_refused()
     wait_until(is_refused, timeout_seconds=30)
 
 

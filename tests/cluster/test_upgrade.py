@@ -9,7 +9,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import wait_until
+from harness import Cluster, wait_until
 from make_stored_cluster import ARCHIVE_DIRECTORY
 from posix_support import needs_root
 from sample_trees import describe_tree
@@ -82,4 +82,23 @@ def test_stored_cluster_of_each_release_opens(start_cluster, tmp_path, archive):
     assert describe_tree(tree) == json.loads((tmp_path / "tree.json").read_text())
     assert list(tmp_path.glob("data/*/*/damaged")) == []
     (tree / "pending/file").rename(tree / "second/moved")
+    cluster.check_file_system(1)
+
+
+@needs_root
+@pytest.mark.parametrize(
+    "archive", sorted(ARCHIVE_DIRECTORY.glob("*.tar.xz")), ids=lambda path: path.name
+)
+def test_backup_of_each_release_can_be_restored(start_cluster, tmp_path, archive):
+    subprocess.run(["tar", "-xf", archive, "-C", tmp_path, "--exclude=./data/edge-0"], check=True)
+    Cluster(tmp_path).restore_servers(tmp_path / "restore.plan")
+
+    cluster = start_cluster(tmp_path)
+
+    tree = describe_tree(cluster.mounts[1] / "tree")
+    expected_tree = json.loads((tmp_path / "tree.json").read_text())
+    for name in ("pending", "pending/file"):  # Only the edge had their last changes.
+        tree.pop(name, None)
+        del expected_tree[name]
+    assert tree == expected_tree
     cluster.check_file_system(1)

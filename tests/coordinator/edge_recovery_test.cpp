@@ -200,11 +200,5 @@ TEST_P(EdgeRecoveryTest, DetachedSessionEndsWithoutItsEdges) {
   EXPECT_EQ(wait_for_final_sequence(), 0);
 }
 
-TEST_P(EdgeRecoveryTest, ClosingASessionOfAnOldClientKeepsTheLogsOfUnreachableEdges) {
-  cluster_.cut_site(0);
-  writer_.close_session();
-  EXPECT_TRUE(writer_.wait_for_phase(proto::SESSION_PHASE_ENDED).is_evicted());
-}
-
 }  // namespace
 }  // namespace epochfs::server

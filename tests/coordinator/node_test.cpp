@@ -49,7 +49,7 @@ TEST(ShardNode, RefusesSessionMessagesFromAnEdge) {
   SimulatedCluster cluster;
   WireLink link(cluster, add_foreign_process(cluster, proto::ROLE_EDGE), kRootShardId);
   proto::Message request;
-  request.mutable_open_session();
+  request.mutable_open_session()->set_max_format_version(kLatestFormatVersion);
   EXPECT_EQ(link.call_shard(request).failure().error_number(), EPERM);
 }
 
@@ -59,7 +59,7 @@ TEST(ShardNode, FollowerNamesTheLeaderAndServesTheClusterMap) {
   const ServerId leader_id = cluster.find_leader(kRootShardId).value();
   SingleConnection follower(cluster.add_raw_client(), cluster.get_server((leader_id + 1) % 3));
   proto::Message request;
-  request.mutable_open_session();
+  request.mutable_open_session()->set_max_format_version(kLatestFormatVersion);
   follower.connection->send_message(request);
   cluster.run_for(seconds(1));
   ASSERT_TRUE(follower.reply.value().not_leader().has_leader_server_id());

@@ -29,6 +29,7 @@ WireSession::WireSession(SimulatedCluster& cluster, ShardId home_shard_id)
   link_.on_notification = std::bind_front(&WireSession::handle_notification, this);
   proto::Message request;
   request.mutable_open_session()->set_client_name("wire");
+  request.mutable_open_session()->set_max_format_version(kLatestFormatVersion);
   request.mutable_open_session()->set_site_name("site-0");
   session_id_ = link_.call_shard(request).session_state().session_id();
   link_.wait_for_reply(send_renewal());

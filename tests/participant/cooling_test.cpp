@@ -10,7 +10,6 @@ TEST(Cooling, ARequestIsAnsweredIfTheHotPeriodEndsBetweenAnyTwoReadingsOfTheCloc
   proto::AcquireRequest request =
       make_acquire(make_key_range(kRootInodeId, kStatusPosition), kExclusive);
   request.add_mergeable_inode_ids(kRootInodeId);
-  request.set_waits_for_merged_commits(true);
   request.mutable_prefetch()->mutable_speculation();  // Then only one pass evaluates the request.
   for (int call_count = 1; call_count <= 30; ++call_count) {
     FakeShard shard;

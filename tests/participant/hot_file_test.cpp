@@ -43,7 +43,6 @@ class HotFileLeases : public testing::Test {
     proto::AcquireRequest request = make_read_request();
     *request.add_required() = make_lease(make_key_range(file_id, kStatusPosition), kExclusive);
     request.add_mergeable_inode_ids(file_id);
-    request.set_waits_for_merged_commits(true);
     for (SessionId session_id = 2; session_id <= kWriter; ++session_id) {
       read_file(session_id);
       shard.await_acquire(session_id, request);

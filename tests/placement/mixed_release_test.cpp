@@ -26,7 +26,7 @@ class MixedReleases : public testing::Test {
             message.mutable_server_report()->set_max_format_version(kPreviousVersion);
             message.mutable_server_report()->clear_announced_format_version();
           } else if (is_outdated_ && message.has_replica_hello()) {
-            message.mutable_replica_hello()->clear_max_format_version();
+            message.mutable_replica_hello()->set_max_format_version(kPreviousVersion);
           }
           return true;
         });

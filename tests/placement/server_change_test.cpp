@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <cerrno>
 #include <numeric>
 
@@ -363,12 +361,13 @@ TEST(MapHistory, OfAnOlderReleaseDivergesFromARestoredOne) {
   const auto is_detected = [&](uint64_t version_at_upgrade) {
     proto::ClusterMap restored;
     restored.set_version(version_at_upgrade);
+    restored.mutable_restore_plan()->set_cluster_id(1);
     add_map_origin(restored, 10);
     add_map_origin(restored, 20);
     return have_diverged(restored, abandoned);
   };
   EXPECT_TRUE(is_detected(2));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected(3)) << "bug 205", "bug 205");
+  EXPECT_TRUE(is_detected(3));
 }
 
 TEST(MapHistory, OfAnOlderReleaseDivergesIfItsServersDiffer) {

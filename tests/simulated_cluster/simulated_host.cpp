@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "model/restore_plan.h"
 
 namespace epochfs {
 
@@ -104,6 +105,13 @@ void SimulatedHost::replace_disk(Disk disk) {
   CHECK(!is_running_, "address={} must be down", get_address());
   ++disk_replacement_count_;
   disk_ = std::move(disk);
+}
+
+void SimulatedHost::apply_restore_plan(const proto::RestorePlan& plan) {
+  CHECK(!is_running_, "address={} must be down", get_address());
+  if (disk_.cluster_map) {
+    disk_.cluster_map = epochfs::apply_restore_plan(*disk_.cluster_map, plan);
+  }
 }
 
 const HostedService* SimulatedHost::find_service(uint32_t service_id) const {

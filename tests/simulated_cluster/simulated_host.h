@@ -63,6 +63,8 @@ class SimulatedHost final : private server::ServerPlatform {
   [[nodiscard]] Disk back_up_disk();
   // The host must be down. An empty `disk` wipes it.
   void replace_disk(Disk disk);
+  // Does what `epochfs restore` does. This must be a server that is down.
+  void apply_restore_plan(const proto::RestorePlan& plan);
 
   // This must be a server. A change takes effect at its next start.
   [[nodiscard]] server::ShardNodeOptions& get_server_options() {

@@ -174,9 +174,11 @@ Scenario draw_scenario(uint64_t seed) {
         draw_one_of(random, {256 * kKiB, 64 * kMiB});
   }
   if (random.draw_chance(50)) {
-    scenario.cluster.format_version = 0;
     scenario.upgrade_time =
         random.draw_chance(50) ? Duration(0) : random.draw_duration(Duration(0), scenario.duration);
+    // Older data is upgraded in a full stop.
+    scenario.cluster.format_version =
+        scenario.upgrade_time == Duration(0) ? 0 : kPreviousFormatVersion;
   }
   if (random.draw_chance(25)) {
     std::vector<ActionKind>& actions = scenario.workload.actions;

@@ -48,17 +48,17 @@ class Simulation {
                                           previous_session_id);
                   }) {
     TRACE_SIMULATION(spdlog::level::debug, world_, "{}", describe_scenario(scenario_));
-    cluster_.get_network().set_message_filter(
-        [this](const auto&, const auto&, proto::Message& message) {
-          if (message.has_server_report() && world_.get_elapsed_time() < scenario_.upgrade_time) {
-            message.mutable_server_report()->clear_max_format_version();
-          }
-          // The clients stand in for the mounts of the previous release too.
-          if (message.has_format_version_request()) {
-            message.mutable_format_version_request()->clear_min_format_version();
-          }
-          return true;
-        });
+    cluster_.get_network().set_message_filter([this](const auto&, const auto&,
+                                                     proto::Message& message) {
+      if (message.has_server_report() && world_.get_elapsed_time() < scenario_.upgrade_time) {
+        message.mutable_server_report()->set_max_format_version(kPreviousFormatVersion);
+      }
+      // The clients stand in for the mounts of the previous release too.
+      if (message.has_format_version_request()) {
+        message.mutable_format_version_request()->set_min_format_version(kPreviousFormatVersion);
+      }
+      return true;
+    });
     recording_.on_edge_save = std::bind_front(&FaultInjector::observe_edge_save, &injector_);
     for (uint32_t home_index = 0; home_index < scenario_.workload.client_count; ++home_index) {
       clients_.emplace_back(cluster_, recording_, scenario_, home_index, 0);

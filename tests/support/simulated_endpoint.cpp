@@ -44,6 +44,9 @@ class SimulatedNetwork::EndpointHandle final : public Connection {
     CHECK(endpoint_->peer_process != nullptr, "the connection is not established");
     return endpoint_->peer_process->get_options().credential;
   }
+  [[nodiscard]] std::optional<uint64_t> get_peer_cluster_id() const override {
+    return endpoint_->cluster_id;
+  }
   [[nodiscard]] uint64_t get_sent_bytes() const override { return endpoint_->sent_bytes; }
   [[nodiscard]] uint64_t get_received_bytes() const override { return endpoint_->received_bytes; }
 
@@ -60,6 +63,7 @@ std::unique_ptr<Connection> SimulatedNetwork::open_connection(SimulatedProcess& 
     resolved.address = entry->second;
   }
   const EndpointPointer endpoint = create_endpoint(process, resolved, resolved.address);
+  endpoint->cluster_id = process.cluster_id_;
   schedule_handshake(endpoint);
   update_idle_timeout(endpoint);
   return std::make_unique<EndpointHandle>(*this, endpoint);
@@ -110,6 +114,7 @@ void SimulatedNetwork::complete_handshake(const EndpointPointer& initiator) {
 
   const EndpointPointer acceptor = create_endpoint(*listener, options, address);
   acceptor->connection_id = initiator->connection_id;
+  acceptor->cluster_id = initiator->cluster_id;
   acceptor->peer = initiator;
   acceptor->peer_process = initiator->process;
   initiator->peer = acceptor;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "support/simulated_network.h"
@@ -23,6 +24,7 @@ struct SimulatedNetwork::Endpoint {
   SimulatedProcess* process = nullptr;
   ConnectOptions options;
   std::string peer_address;
+  std::optional<uint64_t> cluster_id;  // Of the connecting process.
   // Both are null until the handshake completes. `peer` is null again once this end is closed.
   SimulatedProcess* peer_process = nullptr;
   EndpointPointer peer;

@@ -87,6 +87,7 @@ void SimulatedProcess::crash_process(CrashKind kind) {
 }
 
 void SimulatedProcess::restart_process() {
+  cluster_id_.reset();
   CHECK(!is_running_, "address={} is already running", options_.address);
   network_.close_connections_of(*this);
   tasks_.cancel_all_tasks();

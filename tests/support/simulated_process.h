@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "runtime/runtime.h"
@@ -42,6 +43,7 @@ class SimulatedProcess final : public Runtime {
   void run_in_background(Task work, Task on_done) override;
   [[nodiscard]] std::unique_ptr<Connection> connect(const ConnectOptions& options) override;
   void set_accept_handler(AcceptHandler handler) override;
+  void set_cluster_id(uint64_t cluster_id) override { cluster_id_ = cluster_id; }
 
   // Drops all tasks, timers, background work, connections and the accept handler. Destroy the
   // objects that ran on the process after this call and before restart_process.
@@ -79,6 +81,7 @@ class SimulatedProcess final : public Runtime {
   ProcessOptions options_;
   TaskGroup tasks_;
   AcceptHandler accept_handler_;
+  std::optional<uint64_t> cluster_id_;
   TimePoint clock_origin_;
   Duration wall_clock_offset_;
   TimePoint background_stall_end_;

@@ -69,7 +69,7 @@ TEST_F(Revocation, IsEnforcedByEveryShardAfterARestartOfTheCluster) {
   cluster.crash_all_servers();
   cluster.restart_all_servers();
   proto::Message request;
-  request.mutable_open_session();
+  request.mutable_open_session()->set_max_format_version(kLatestFormatVersion);
   for (ShardId shard_id = 0; shard_id < 3; ++shard_id) {
     EXPECT_THAT(add_user(shard_id).get_attributes("/"), FailsWith(kEacces));
     EXPECT_THAT(add_user(shard_id, kUserCredentialId + 1).get_attributes("/"), Succeeds());

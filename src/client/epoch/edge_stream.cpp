@@ -133,6 +133,13 @@ void EdgeStream::receive_message(const proto::Message& message) {
     handle_failure(message.has_failure() ? message.failure().message() : "the session is fenced");
     return;
   }
+  // Only the disk id tells 0.3.0 from older releases.
+  if (const proto::EdgeProgress& progress = message.edge_progress();
+      std::max(progress.max_format_version(), progress.disk_id() == 0 ? 2U : 3U) <
+      context_.link.get_min_edge_format_version()) {
+    handle_failure("the cluster does not admit its release; upgrade the edge");
+    return;
+  }
   const Sequence sequence =
       std::min(message.edge_progress().durable_sequence(), backlog_.get_sealed_sequence());
   if (!durable_sequence_) {

@@ -19,7 +19,6 @@ constexpr Duration kUnbackedEpochDuration = std::chrono::milliseconds(10);
 
 EpochPipeline::EpochPipeline(SessionContext& context, const SessionLease& lease, ObjectCache& cache,
                              BlockCache& blocks, shared_cache::CacheClient& office_cache,
-                             const proto::ClusterMap& cluster_map,
                              const std::vector<std::string>& edge_addresses,
                              std::function<void(const std::string& reason)> on_rejected)
     : context_(context),
@@ -38,12 +37,10 @@ EpochPipeline::EpochPipeline(SessionContext& context, const SessionLease& lease,
                     edges_.send_epochs(compressor_.get_ready_sequence());
                     context_.retry_operations();
                   }),
-      format_version_(get_format_version(cluster_map)),
       seal_timer_(context.runtime),
       save_timer_(context.runtime) {}
 
 void EpochPipeline::follow_cluster_map(const proto::ClusterMap& cluster_map) {
-  format_version_ = get_format_version(cluster_map);
   edges_.follow_cluster_map(cluster_map);
 }
 
@@ -122,8 +119,7 @@ void EpochPipeline::seal_epoch() {
 }
 
 void EpochPipeline::append_open_epoch() {
-  SealedEpoch sealed =
-      open_epoch_.seal_epoch(blocks_, backlog_.get_sent_sequence(), format_version_);
+  SealedEpoch sealed = open_epoch_.seal_epoch(blocks_, backlog_.get_sent_sequence());
   sealed.seal_time = context_.runtime.get_time();
   sealed.is_pending = std::exchange(is_open_epoch_pending_, false);
   backlog_.append_epoch(std::move(sealed));
@@ -135,7 +131,7 @@ void EpochPipeline::append_open_epoch() {
     reintegrator_.request_flush(epoch.last_sequence);
   }
   reintegrator_.send_due_batches();
-  if (has_edges() && format_version_ >= kCompressedEpochFormatVersion) {
+  if (has_edges()) {
     compressor_.compress_newest_epoch();
   }
 }

@@ -21,7 +21,6 @@ class EpochPipeline {
  public:
   EpochPipeline(SessionContext& context, const SessionLease& lease, ObjectCache& cache,
                 BlockCache& blocks, shared_cache::CacheClient& office_cache,
-                const proto::ClusterMap& cluster_map,
                 const std::vector<std::string>& edge_addresses,
                 std::function<void(const std::string& reason)> on_rejected);
 
@@ -86,7 +85,6 @@ class EpochPipeline {
   Reintegrator reintegrator_;
   EdgeQuorum edges_;
   EpochCompressor compressor_;
-  uint32_t format_version_;                  // Of the latest cluster map.
   std::deque<Sequence> unbacked_sequences_;  // The first of each such epoch in the backlog.
   Sequence last_user_sequence_ = 0;
   Sequence last_returned_sequence_ = 0;

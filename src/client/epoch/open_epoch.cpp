@@ -34,17 +34,6 @@ void encode_contents(const PendingChange& change, const BlockCache& blocks,
       message);
 }
 
-// Returns `status`, or `buffer` with a copy of the fields that exist in `format_version`.
-proto::Status& convert_status(proto::Status& status, uint32_t format_version,
-                              proto::Status& buffer) {
-  if (format_version >= kDataVersionFormatVersion || !status.has_data_version()) {
-    return status;
-  }
-  buffer = status;
-  buffer.clear_data_version();
-  return buffer;
-}
-
 // `message` must be empty, and keeps the change without the attributes, which it only borrows.
 // Returns the number of records.
 uint64_t write_change(const PendingChange& change, proto::Status& status, const BlockCache& blocks,
@@ -142,8 +131,7 @@ void OpenEpoch::record_destruction(Inode& inode) {
   epoch_.destroyed_objects.push_back({inode.inode_id, inode.creation_sequence});
 }
 
-SealedEpoch OpenEpoch::seal_epoch(BlockCache& blocks, Sequence sent_sequence,
-                                  uint32_t format_version) {
+SealedEpoch OpenEpoch::seal_epoch(BlockCache& blocks, Sequence sent_sequence) {
   write_index_.remove_sent_writes(sent_sequence);
   std::vector<std::pair<InodeId, const PendingChange*>> visible_changes;
   visible_changes.reserve(changes_.size());
@@ -158,10 +146,8 @@ SealedEpoch OpenEpoch::seal_epoch(BlockCache& blocks, Sequence sent_sequence,
   ChangeSetWriter writer(epoch_.first_sequence, epoch_.last_sequence,
                          kChangeSetBytes + size_bytes_);
   proto::ObjectChange message;
-  proto::Status status_buffer;
   for (const auto& [inode_id, change] : visible_changes) {
-    proto::Status& status = convert_status(change->inode->status, format_version, status_buffer);
-    epoch_.record_count += write_change(*change, status, blocks, message, writer);
+    epoch_.record_count += write_change(*change, change->inode->status, blocks, message, writer);
     write_index_.add_change(message, change->inode->creation_sequence, epoch_);
     message.Clear();
     if (change->inode->is_destroyed) {

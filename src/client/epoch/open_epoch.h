@@ -41,9 +41,8 @@ class OpenEpoch {
   [[nodiscard]] InodeId take_cancelled_id() { return std::exchange(cancelled_id_, 0); }
 
   // Requires !is_empty(). Drops the blocks of the destroyed objects. The result cancels nothing up
-  // to `sent_sequence`, and has only the fields that a shard of `format_version` accepts.
-  [[nodiscard]] SealedEpoch seal_epoch(BlockCache& blocks, Sequence sent_sequence,
-                                       uint32_t format_version);
+  // to `sent_sequence`.
+  [[nodiscard]] SealedEpoch seal_epoch(BlockCache& blocks, Sequence sent_sequence);
 
   [[nodiscard]] bool is_empty() const { return epoch_.first_sequence == 0; }
   [[nodiscard]] bool is_edge_backed() const { return epoch_.is_edge_backed; }

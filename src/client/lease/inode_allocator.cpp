@@ -104,12 +104,6 @@ InodeAllocator::IdRun InodeAllocator::take_fresh_ids(uint64_t max_count) {
   return run;
 }
 
-bool InodeAllocator::is_own_id(InodeId inode_id) const {
-  const Key key{inode_id, kAccessPosition};
-  const auto range = std::ranges::upper_bound(own_ranges_, key, {}, &KeyRange::end);
-  return range != own_ranges_.end() && range->contains(key);
-}
-
 SharedOutcome InodeAllocator::request_ids() {
   SharedOutcome& request = requests_[shard_id_];
   if (!request || request->is_finished()) {

@@ -45,8 +45,6 @@ class InodeAllocator {
   // The keys of all ids that the session has obtained, consumed or not, in ascending order.
   [[nodiscard]] const std::deque<KeyRange>& get_own_ranges() const { return own_ranges_; }
 
-  [[nodiscard]] bool is_own_id(InodeId inode_id) const;
-
  private:
   struct IdRun {
     InodeId next_id = 0;

@@ -230,7 +230,6 @@ proto::AcquireRequest LeaseAcquirer::build_request(ShardId shard_id, const Lease
   for (const auto& [inode_id, is_mergeable] : is_mergeable_by_object) {
     if (is_mergeable) {
       request.add_mergeable_inode_ids(inode_id);
-      request.set_waits_for_merged_commits(true);
     }
   }
   for (const LeaseNeed& need : needs.needs) {

@@ -9,6 +9,7 @@
 #include "model/cluster_map.h"
 #include "model/epoch_encryption.h"
 #include "model/map_history.h"
+#include "model/restore_plan.h"
 #include "runtime/random_bytes.h"
 
 namespace epochfs::client {
@@ -24,11 +25,13 @@ constexpr Duration kFormatPollInterval = std::chrono::milliseconds(200);
 SessionOpener::SessionOpener(Runtime& runtime, const ClientOptions& options,
                              const proto::ClusterMap& previous_map,
                              std::function<void(OpenedSession)> on_opened,
-                             std::function<void(const Error&)> on_refused)
+                             std::function<void(const Error&)> on_refused,
+                             std::function<void(const std::string&)> on_history_lost)
     : runtime_(runtime),
       options_(options),
       on_opened_(std::move(on_opened)),
       on_refused_(std::move(on_refused)),
+      on_history_lost_(std::move(on_history_lost)),
       server_addresses_(options.server_addresses),
       previous_map_(previous_map),
       retry_timer_(runtime) {
@@ -51,6 +54,7 @@ std::string SessionOpener::get_connection_error() const {
 
 void SessionOpener::request_cluster_map() {
   session_.link = std::make_unique<ShardLink>(runtime_, make_bootstrap_options(server_addresses_));
+  session_.link->check_history(on_history_lost_);
 
   proto::Message request;
   request.mutable_cluster_map_request();
@@ -93,6 +97,7 @@ void SessionOpener::connect_to_shard(ShardId shard_id, size_t bulk_connection_co
   link_options.bulk_connection_count = bulk_connection_count;
   link_options.bootstrap_addresses = options_.server_addresses;
   session_.link = std::make_unique<ShardLink>(runtime_, std::move(link_options));
+  session_.link->check_history(on_history_lost_);
 }
 
 Result<void> SessionOpener::adopt_cluster_map(const proto::ClusterMap& cluster_map) {
@@ -171,6 +176,7 @@ void SessionOpener::open_session(ShardId shard_id) {
                                                   shard_id, session_.cluster_map.shards_size())});
     return;
   }
+  runtime_.set_cluster_id(get_cluster_id(session_.cluster_map));
   connect_to_shard(shard_id, kBulkConnectionCount);
   session_.link->set_handlers({.on_newer_map = [this](const proto::ClusterMap& cluster_map) {
     session_.cluster_map = cluster_map;
@@ -182,6 +188,7 @@ void SessionOpener::open_session(ShardId shard_id) {
   request.mutable_open_session()->set_client_name(options_.client_name);
   request.mutable_open_session()->set_site_name(options_.site_name);
   request.mutable_open_session()->set_epoch_key(session_.epoch_key);
+  request.mutable_open_session()->set_max_format_version(kLatestFormatVersion);
   session_.link->send_request(std::move(request), Channel::kControl,
                               std::bind_front(&SessionOpener::handle_open_reply, this));
 }
@@ -190,11 +197,6 @@ void SessionOpener::handle_open_reply(const proto::Message& reply) {
   const proto::SessionState& state = reply.session_state();
   if (state.phase() != proto::SESSION_PHASE_ACTIVE) {
     handle_refusal(get_reply_error(reply));
-    return;
-  }
-  if (state.lease_duration_ms() == 0) {
-    handle_refusal({std::errc::protocol_not_supported,
-                    "the servers run version 0.1.0; upgrade them before this mount"});
     return;
   }
   session_.session_id = state.session_id();

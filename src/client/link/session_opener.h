@@ -29,10 +29,12 @@ struct OpenedSession {
 class SessionOpener {
  public:
   // It also asks the servers of `previous_map`, which may be empty, and keeps that map unless the
-  // answer follows from it. `on_opened` may destroy it.
+  // answer follows from it. `on_opened` may destroy it. See ShardLink::check_history for
+  // `on_history_lost`.
   SessionOpener(Runtime& runtime, const ClientOptions& options,
                 const proto::ClusterMap& previous_map, std::function<void(OpenedSession)> on_opened,
-                std::function<void(const Error&)> on_refused);
+                std::function<void(const Error&)> on_refused,
+                std::function<void(const std::string&)> on_history_lost);
 
   [[nodiscard]] std::string get_connection_error() const;
 
@@ -54,6 +56,7 @@ class SessionOpener {
   const ClientOptions& options_;
   std::function<void(OpenedSession)> on_opened_;
   std::function<void(const Error&)> on_refused_;
+  std::function<void(const std::string&)> on_history_lost_;
   std::vector<std::string> server_addresses_;
   proto::ClusterMap previous_map_;
   OpenedSession session_;

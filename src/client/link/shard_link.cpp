@@ -50,7 +50,8 @@ ShardLinkOptions make_link_options(const proto::ClusterMap& cluster_map, ShardId
   return {.servers = std::move(servers),
           .shard_id = shard_id,
           .map_version = cluster_map.version(),
-          .map_origin_id = get_origin_id(cluster_map)};
+          .map_origin_id = get_origin_id(cluster_map),
+          .min_peer_format_version = get_min_peer_format_version(cluster_map)};
 }
 
 ShardLinkOptions make_bootstrap_options(std::vector<std::string> server_addresses) {
@@ -287,7 +288,8 @@ void ShardLink::receive_message(proto::Message message) {
     adopt_cluster_map(message.not_leader().cluster_map());
     const proto::NotLeader& hint = message.not_leader();
     awaited_ids_.assign(hint.awaited_server_ids().begin(), hint.awaited_server_ids().end());
-    follow_hint(hint, "the server does not lead the shard");
+    follow_hint(hint, hint.is_other_cluster() ? "the server has another cluster id"
+                                              : "the server does not lead the shard");
     return;
   }
   if (message.has_history_loss()) {
@@ -420,6 +422,9 @@ void ShardLink::request_bootstrap_map() {
       {.on_message =
            [this](const proto::Message& reply) {
              adopt_cluster_map(reply.cluster_map());
+             if (reply.has_history_loss() && on_history_lost_) {
+               on_history_lost_(reply.history_loss().reason());
+             }
              bootstrap_connection_.reset();
            },
        .on_closed = [this](const Error&) { bootstrap_connection_.reset(); }});

@@ -29,6 +29,7 @@ struct ShardLinkOptions {
   // Of the map that the servers come from. If it is set, the link follows newer maps.
   std::optional<uint64_t> map_version;
   uint64_t map_origin_id = 0;
+  uint32_t min_peer_format_version = 0;
   std::vector<std::string> bootstrap_addresses;  // Asked for a newer map while no member leads.
 };
 
@@ -66,6 +67,10 @@ class ShardLink {
                      std::optional<proto::HistoryPosition> position = std::nullopt);
   [[nodiscard]] const std::optional<proto::HistoryPosition>& get_history_position() const {
     return history_position_;
+  }
+  // Of the newest map that the link has received.
+  [[nodiscard]] uint32_t get_min_edge_format_version() const {
+    return options_.min_peer_format_version;
   }
 
   // Returns the request id. `expected_reply_bytes` only balances the bulk connections.

@@ -3,11 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "base/probe.h"
 #include "model/cluster_map.h"
+#include "model/restore_plan.h"
 #include "server/coordinator/flow_control.h"
 
 namespace epochfs::server {
@@ -23,6 +23,16 @@ CoordinatedSession::CoordinatedSession(SessionContext session, Task on_freed)
                 }
               }),
       recalls_(session_.get_lease_duration(), session_.leader.get_runtime().get_time()) {
+  // No client of the backup is admitted, and its edge logs belong to the original cluster.
+  if (proto::SessionRecord& record = session_.record;
+      record.cluster_id() != get_cluster_id(session_.leader.get_cluster_map()) &&
+      (record.state().phase() != proto::SESSION_PHASE_ENDED || record.keeps_edge_logs())) {
+    PROBE("coordinator.session_of_backup_ended");
+    record.mutable_state()->set_phase(proto::SESSION_PHASE_ENDED);
+    record.mutable_state()->set_is_evicted(true);
+    record.set_keeps_edge_logs(false);
+    session_.store_record();
+  }
   start_phase();
 }
 
@@ -36,7 +46,6 @@ void CoordinatedSession::handle_message(proto::Message message, const Requester&
   }
   if (message.has_renew_session() || message.has_close_session()) {
     has_client_request_ = true;
-    set_precedes_restore(false);
     session_.record.set_is_discard_final(cleanup_ != nullptr);
   }
   if (message.has_close_session()) {
@@ -89,7 +98,6 @@ void CoordinatedSession::close_session(const proto::CloseSessionRequest& request
   if (is_committed && cleanup_ == nullptr) {
     change_phase(proto::SESSION_PHASE_ENDED);
   } else if (active_ != nullptr) {
-    session_.record.set_was_closed_by_old_client(!request.has_last_returned_sequence());
     deactivate_session();
   }
 }
@@ -113,22 +121,6 @@ Result<void> CoordinatedSession::evict_session() {
                session_.get_committed_sequence());
   end_session_keeping_logs();
   return {};
-}
-
-void CoordinatedSession::set_precedes_restore(bool precedes_restore) {
-  if (session_.record.precedes_restore() != precedes_restore) {
-    session_.record.set_precedes_restore(precedes_restore);
-    session_.store_record();
-  }
-}
-
-// An old client that closes its session has committed or given up all its epochs. So has an
-// administrator who empties the edges for a restore, whose backup may list one that was replaced.
-void CoordinatedSession::evict_session_if_abandoned() {
-  if (session_.record.was_closed_by_old_client() ||
-      (session_.record.precedes_restore() && recovery_->has_emptied_majority())) {
-    std::ignore = evict_session();
-  }
 }
 
 void CoordinatedSession::finish_recovery(const Result<void>& result) {
@@ -172,7 +164,6 @@ proto::Message CoordinatedSession::set_edge_attachment(
   }
   if (request.is_attached()) {
     const proto::ClusterMap& map = session_.leader.get_cluster_map();
-    // A mount of 0.1.0 uses all edges, whatever the replica count.
     std::vector<std::string> addresses = list_edge_addresses(map, record.site_name());
     std::erase_if(addresses, [&](const std::string& address) {
       return std::ranges::count(request.edge_addresses(), address) == 0;
@@ -222,7 +213,6 @@ void CoordinatedSession::change_phase(proto::SessionPhase phase) {
   }
   active_.reset();
   recovery_.reset();
-  eviction_timer_.cancel();
   outbox_.discard_staged_chunks();
   start_phase();
 }
@@ -240,8 +230,6 @@ void CoordinatedSession::start_phase() {
     case proto::SESSION_PHASE_RECOVERING:
       recovery_ = std::make_unique<EdgeRecovery>(
           session_, outbox_, recalls_, std::bind_front(&CoordinatedSession::finish_recovery, this));
-      eviction_timer_.start_periodic(std::chrono::milliseconds(500),
-                                     [this] { evict_session_if_abandoned(); });
       break;
     default:
       update_unapplied_parts();

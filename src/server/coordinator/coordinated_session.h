@@ -37,7 +37,6 @@ class CoordinatedSession {
   void release_edge_logs();
   // Ends an active session, after it has recovered the epochs on its edges.
   void expire_session();
-  void record_restore() { set_precedes_restore(!has_client_request_); }
 
  private:
   void close_session(const proto::CloseSessionRequest& request);
@@ -51,14 +50,11 @@ class CoordinatedSession {
   void change_phase(proto::SessionPhase phase);
   void update_unapplied_parts();
   void start_phase();
-  void set_precedes_restore(bool precedes_restore);
-  void evict_session_if_abandoned();
 
   SessionContext session_;
   Task on_freed_;
   Outbox outbox_;
   RecallTracker recalls_;
-  Timer eviction_timer_{session_.leader.get_runtime()};
   bool has_client_request_ = true;  // In this term.
   // Exactly one of these exists.
   std::unique_ptr<ActiveSession> active_;

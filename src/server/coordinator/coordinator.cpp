@@ -7,8 +7,10 @@
 
 #include "base/probe.h"
 #include "base/serialization.h"
+#include "model/cluster_map.h"
 #include "model/epoch_encryption.h"
 #include "model/limits.h"
+#include "model/restore_plan.h"
 #include "server/message_record.h"
 
 namespace epochfs::server {
@@ -22,6 +24,7 @@ constexpr uint64_t kMaxSkippedCount = uint64_t{1} << 30;
 constexpr Duration kOutcomeRetention = std::chrono::days(30);
 constexpr uint64_t kRetainedOutcomeCount = 4096;
 constexpr size_t kMaxErasedOutcomeCount = 4;
+constexpr int kMaxReportedSessionCount = 4;
 
 // Edges and other shards may know sessions that this shard does not: those of an earlier file
 // system with the same credentials, and those after the copy from which it was restored. Each term
@@ -64,6 +67,20 @@ Result<void> check_owner(SessionId session_id, uint64_t owner_credential_id,
     return make_error(std::errc::operation_not_permitted,
                       "session_id={} does not belong to credential_id={}", session_id,
                       credential.credential_id());
+  }
+  return {};
+}
+
+// `session` is an OpenSessionRequest or a SessionRecord. Only its key tells 0.3.0 from older
+// releases.
+Result<void> check_release(const auto& session, uint32_t min_format_version) {
+  if (std::max(session.max_format_version(), session.epoch_key().empty() ? 2U : 3U) <
+      min_format_version) {
+    PROBE("coordinator.older_release_refused");
+    return make_error(std::errc::protocol_not_supported,
+                      "the cluster admits only releases that support format_version={}; install "
+                      "the release of the servers on this machine, and mount again",
+                      min_format_version);
   }
   return {};
 }
@@ -137,6 +154,13 @@ void Coordinator::add_session_counts(proto::ShardReport& report) const {
     const proto::SessionRecord& record = session.get_record();
     const bool is_ended = record.state().phase() == proto::SESSION_PHASE_ENDED;
     report.set_session_count(report.session_count() + (is_ended ? 0 : 1));
+    if (record.max_format_version() < kLatestFormatVersion &&
+        (!is_ended || record.keeps_edge_logs()) &&
+        report.older_sessions_size() < kMaxReportedSessionCount) {
+      proto::OlderSession& older_session = *report.add_older_sessions();
+      older_session.set_session_id(session_id);
+      older_session.set_client_name(record.client_name());
+    }
     if (is_ended ? record.keeps_edge_logs() : record.is_attached()) {
       for (const std::string& address : record.edge_addresses()) {
         ++counts_by_edge[address];
@@ -154,12 +178,6 @@ void Coordinator::handle_map_change() {
   edge_discarder_.resume_discards();
   revocations_.handle_map_change();
   deltas_.handle_map_change();
-}
-
-void Coordinator::record_restore() {
-  for (auto& [session_id, session] : sessions_) {
-    session.record_restore();
-  }
 }
 
 Result<void> Coordinator::dispatch_message(proto::Message message,
@@ -198,6 +216,11 @@ Result<void> Coordinator::dispatch_message(proto::Message message,
   }
   RETURN_IF_ERROR(check_owner(
       *session_id, session->second.get_record().credential().credential_id(), credential));
+  // Such a session expires, and its epochs are recovered from the edges.
+  if (const proto::SessionRecord& record = session->second.get_record();
+      record.state().phase() == proto::SESSION_PHASE_ACTIVE && !message.has_query_session()) {
+    RETURN_IF_ERROR(check_release(record, kPreviousFormatVersion));
+  }
   if (message.has_renew_session()) {
     revocations_.update_client(message.renew_session().revocation_count(), requester);
   }
@@ -216,6 +239,7 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
     return make_error(std::errc::invalid_argument, "epoch_key has {} bytes instead of {}",
                       request.epoch_key().size(), kEpochKeyBytes);
   }
+  RETURN_IF_ERROR(check_release(request, get_min_peer_format_version(context_.get_cluster_map())));
   if (!std::exchange(has_opened_session_, true)) {
     record_.set_last_session_number(skip_session_numbers(
         record_.last_session_number(), context_.get_runtime().generate_random_number()));
@@ -232,6 +256,8 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
   session.record.set_client_name(request.client_name());
   session.record.set_site_name(request.site_name());
   session.record.set_epoch_key(request.epoch_key());
+  session.record.set_max_format_version(request.max_format_version());
+  session.record.set_cluster_id(get_cluster_id(context_.get_cluster_map()));
   session.store_record();
   proto::Message reply = make_state_reply(state);
   *reply.mutable_session_state()->mutable_credential() = credential;

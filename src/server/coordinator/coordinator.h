@@ -37,8 +37,6 @@ class Coordinator {
   void add_session_counts(proto::ShardReport& report) const;
   // Must follow each change of the cluster map.
   void handle_map_change();
-  // Reports a client that has used a state which the shard lacks.
-  void record_restore();
   [[nodiscard]] RevocationList& get_revocations() { return revocations_; }
 
  private:

@@ -83,6 +83,8 @@ void EdgeDiscarder::list_logs_of_all_edges() {
 void EdgeDiscarder::list_logs(const std::string& address) {
   proto::Message request;
   request.mutable_edge_recover_request()->set_listed_shard_id(context_.get_shard_id());
+  *request.mutable_edge_recover_request()->mutable_replaced_cluster_ids() =
+      context_.get_cluster_map().restore_plan().replaced_cluster_ids();
   links_.try_emplace(address, context_.get_runtime(), revocations_, address)
       .first->second.send_request({request},
                                   std::bind_front(&EdgeDiscarder::send_discards, this, address));

@@ -21,6 +21,10 @@ class EdgeDiscarder {
   EdgeDiscarder(ShardContext& context, const RevocationSet& revocations)
       : context_(context), revocations_(revocations) {
     resume_discards();
+    // The mounts of a replaced cluster must not continue to save on the edges.
+    if (context.get_cluster_map().has_restore_plan()) {
+      list_logs_of_all_edges();
+    }
     listing_timer_.start_periodic(kListingInterval, [this] { list_logs_of_all_edges(); });
   }
 

@@ -50,17 +50,6 @@ bool EdgeRecovery::is_blocked() const {
          });
 }
 
-// Before 0.3.0, a mount names no credentials and an edge has no id, and `was_attached` stays false.
-bool EdgeRecovery::has_emptied_majority() const {
-  const auto is_emptied = [](const Edge& edge) {
-    return edge.has_foreign_log || (edge.answer && edge.answer->disk_id != 0 &&
-                                    !edge.answer->was_attached && edge.is_exhausted);
-  };
-  return std::ranges::any_of(session_.record.edge_credential_ids(),
-                             [](uint64_t id) { return id != 0; }) &&
-         2 * std::ranges::count_if(edges_, is_emptied) > std::ssize(edges_);
-}
-
 std::unique_ptr<EdgeLink> EdgeRecovery::make_link(size_t edge_index) const {
   return std::make_unique<EdgeLink>(session_.leader.get_runtime(), session_.revocations,
                                     session_.record.edge_addresses(static_cast<int>(edge_index)),
@@ -119,11 +108,11 @@ void EdgeRecovery::handle_reply(size_t edge_index, Sequence after_sequence,
                                 proto::EdgeRecoverReply reply) {
   Edge& edge = edges_[edge_index];
   edge.answer.emplace(edge.link->get_credential_id(), reply);
-  edge.has_foreign_log =
+  const bool has_foreign_log =
       reply.has_history_position() &&
       !contains_history_position(session_.leader.get_records(), reply.history_position());
   // Such epochs may depend on changes that a restore has undone, like the chmod of an ancestor.
-  if (edge.has_foreign_log && !reply.epochs().empty()) {
+  if (has_foreign_log && !reply.epochs().empty()) {
     PROBE("coordinator.epochs_of_lost_history_ignored");
     spdlog::warn(
         "recovery of session_id={} ignores the log at address={}: its client has used a later "

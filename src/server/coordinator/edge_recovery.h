@@ -33,15 +33,12 @@ class EdgeRecovery {
   void handle_recall(const RecallTracker::RecallId& recall_id);
   // Whether it lacks a quorum, and each edge has either answered or is unreachable.
   [[nodiscard]] bool is_blocked() const;
-  // Whether most edges report that they have no log of the session from this history.
-  [[nodiscard]] bool has_emptied_majority() const;
 
  private:
   struct Edge {
     std::unique_ptr<EdgeLink> link;
     std::optional<EdgeAnswer> answer;  // The latest. The edge has fenced the session.
     bool is_exhausted = false;         // It has no epoch after the watermark.
-    bool has_foreign_log = false;      // Its client has used a state that this shard lacks.
   };
 
   [[nodiscard]] std::unique_ptr<EdgeLink> make_link(size_t edge_index) const;

@@ -24,8 +24,10 @@ RevocationList::RevocationList(ShardContext& context, Task on_revoked)
           context.get_records(), encode_record_key(RecordPrefix::kRevocations))) {
     revocations_.add_revocations(*stored);
   }
-  if (const auto kept = context.get_runtime().list_revocations();
-      kept && revocations_.add_revocations(*kept)) {
+  proto::CredentialRevocations kept =
+      context.get_runtime().list_revocations().value_or(proto::CredentialRevocations());
+  kept.MergeFrom(context.get_cluster_map().restore_plan().revocations());
+  if (revocations_.add_revocations(kept)) {
     context.get_runtime().post_task(lifetime_.guard_callback([this] { store_list(); }));
   }
   handle_map_change();

@@ -5,6 +5,7 @@
 
 #include "base/serialization.h"
 #include "model/cluster_map.h"
+#include "model/restore_plan.h"
 #include "server/check/checked_store.h"
 #include "server/coordinator/session_context.h"
 #include "server/message_record.h"
@@ -13,12 +14,25 @@
 namespace epochfs::server {
 namespace {
 
-proto::ClusterMap load_cluster_map(const storage::RecordStore& records,
-                                   const proto::ClusterMap& file_map) {
-  return apply_cluster_file(
-      load_message_record<proto::ClusterMap>(records, encode_record_key(RecordPrefix::kClusterMap))
-          .value_or(file_map),
-      file_map);
+// `epochfs restore` changes only the server's map. The first leader of each shard stores the
+// change.
+proto::ClusterMap load_cluster_map(Runtime& runtime, storage::RecordStore& records,
+                                   const ShardNodeOptions& options) {
+  const std::string key = encode_record_key(RecordPrefix::kClusterMap);
+  proto::ClusterMap map = apply_cluster_file(
+      load_message_record<proto::ClusterMap>(records, key).value_or(options.file_map),
+      options.file_map);
+  if (options.cluster_map.has_restore_plan() &&
+      get_cluster_id(map) != get_cluster_id(options.cluster_map)) {
+    map = apply_restore_plan(std::move(map), options.cluster_map.restore_plan());
+    records.put_record(key, serialize_message(map));
+  }
+  // A server that started empty may lead before it has stored a map. Without the id, a recovery
+  // would find no logs on the edges.
+  if (has_cluster_id(map)) {
+    runtime.set_cluster_id(get_cluster_id(map));
+  }
+  return map;
 }
 
 // Returns the session whose parts must be applied before `request` is handled, if there is one.
@@ -47,7 +61,7 @@ LeaderTerm::LeaderTerm(Runtime& runtime, raft::Replica& replica,
       options_(options),
       term_(term),
       group_commit_(runtime, replica, storage::make_record_store(store, options.cache_bytes)),
-      cluster_map_(load_cluster_map(group_commit_, options.file_map)),
+      cluster_map_(load_cluster_map(runtime, group_commit_, options)),
       peer_caller_(*this, group_commit_, history_,
                    std::bind_front(&LeaderTerm::handle_peer_request, this),
                    std::bind_front(&LeaderTerm::skip_terms, this)),
@@ -79,6 +93,7 @@ void LeaderTerm::adopt_cluster_map(const proto::ClusterMap& map) {
     return;
   }
   cluster_map_ = apply_cluster_file(map, options_.file_map);
+  runtime_.set_cluster_id(get_cluster_id(map));
   group_commit_.put_record(encode_record_key(RecordPrefix::kClusterMap), serialize_message(map));
   run_after_commit([this, map] { offer_cluster_map(options_, map); });
   if (space_pool_ != nullptr) {
@@ -110,7 +125,7 @@ void LeaderTerm::handle_client_message(proto::Message message, const proto::Cred
   allow_proposal_split(0);
   if (controller_ != nullptr &&
       (message.has_home_shard_request() || message.has_membership_request() ||
-       message.has_format_version_request())) {
+       message.has_format_version_request() || message.has_finalize_upgrade())) {
     if (const Result<void> result = call_controller(message, credential, requester); !result) {
       send_reply_after_commit(*this, requester, make_failure_reply(result.error()));
     }
@@ -128,6 +143,9 @@ Result<void> LeaderTerm::call_controller(const proto::Message& message,
   RETURN_IF_ERROR(check_credential(credential));
   if (message.has_membership_request()) {
     return controller_->handle_request(message.membership_request(), credential, requester);
+  }
+  if (message.has_finalize_upgrade()) {
+    return controller_->finalize_upgrade(credential, requester);
   }
   if (message.has_format_version_request()) {
     return controller_->check_format_version(message.format_version_request().min_format_version(),

@@ -42,12 +42,6 @@ class LeaderTerm final : public LeaderContext {
   [[nodiscard]] proto::ShardStatus get_status(const proto::ClusterStatusRequest& request) const;
 
   [[nodiscard]] const ShardHistory& get_history() const { return history_; }
-  // A deposed leader lacks positions too, but it can commit nothing.
-  void handle_refused_position(const proto::HistoryPosition& position) {
-    if (!history_.contains_position(position)) {
-      coordinator_->record_restore();
-    }
-  }
 
   [[nodiscard]] Runtime& get_runtime() override { return runtime_; }
   [[nodiscard]] storage::RecordStore& get_records() override { return group_commit_; }

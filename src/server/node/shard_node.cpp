@@ -12,12 +12,13 @@
 #include "base/probe.h"
 #include "model/cluster_map.h"
 #include "model/map_history.h"
+#include "model/restore_plan.h"
 #include "raft/membership.h"
 #include "raft/replica.h"
 #include "runtime/timer.h"
 #include "server/check/checked_store.h"
 #include "server/message_record.h"
-#include "server/node/cluster_copy_filter.h"
+#include "server/node/cluster_id_filter.h"
 #include "server/node/leader_term.h"
 #include "server/node/map_exchange.h"
 #include "server/node/peer_relay.h"
@@ -28,8 +29,6 @@ namespace epochfs::server {
 namespace {
 
 constexpr Duration kDiskPollInterval = std::chrono::milliseconds(200);
-// The releases up to this format version do not report theirs in a ReplicaHello.
-constexpr uint32_t kUnreportedFormatVersion = 2;
 
 // Returns the only role that may send `message`. The coordinator refuses what no client may send.
 proto::Role get_required_role(const proto::Message& message) {
@@ -96,8 +95,10 @@ class RoutingShardNode final : public ShardNode {
         store_(runtime, store, options.shard_id),
         options_(std::move(options)),
         transport_(runtime, options_),
-        copy_filter_(runtime, options_),
         disk_timer_(runtime) {
+    if (has_cluster_id(options_.cluster_map)) {
+      runtime_.set_cluster_id(get_cluster_id(options_.cluster_map));
+    }
     server_capacity_bytes_.resize(options_.cluster_map.server_addresses_size());
     if (options_.server_id < server_capacity_bytes_.size()) {
       server_capacity_bytes_[options_.server_id] = options_.server_capacity_bytes;
@@ -126,6 +127,7 @@ class RoutingShardNode final : public ShardNode {
       return;
     }
     options_.cluster_map = map;
+    runtime_.set_cluster_id(get_cluster_id(map));
     server_capacity_bytes_.resize(map.server_addresses_size());
     replica_->set_placement(get_placement(map, options_.shard_id));
     replica_->set_absence_delay(get_absence_delay(options_));
@@ -241,7 +243,6 @@ class RoutingShardNode final : public ShardNode {
       return true;
     }
     inbound.is_history_lost = true;
-    term_->handle_refused_position(inbound.client_position.value());
     term_->run_after_commit(
         [requester, reason = result.error().message, name = inbound.get_credential().name()] {
           PROBE("node.history_lost");
@@ -284,7 +285,7 @@ class RoutingShardNode final : public ShardNode {
     const std::shared_ptr<Inbound> inbound = connections_.at(connection_id);
     const proto::Credential& credential = inbound->get_credential();
     const Requester requester(inbound, message.request_id());
-    if (copy_filter_.refuse_message(message, credential, inbound)) {
+    if (cluster_filter_.refuse_message(message, *inbound->connection, requester)) {
       return;
     }
     if (is_relayed(*inbound, message)) {
@@ -398,8 +399,11 @@ class RoutingShardNode final : public ShardNode {
   }
 
   [[nodiscard]] const char* find_exclusion_reason(const proto::ReplicaHello& hello) const {
-    if (std::max(hello.max_format_version(), kUnreportedFormatVersion) <
-        get_format_version(options_.cluster_map)) {
+    if (hello.max_format_version() < kPreviousFormatVersion) {
+      return "it runs a release before 0.3.0. Upgrade all servers to 0.3.0 first, or stop them all "
+             "and upgrade them together";
+    }
+    if (hello.max_format_version() < get_format_version(options_.cluster_map)) {
       return "its release cannot read the cluster's format version; upgrade it";
     }
     if (options_.cluster_map.version() < hello.disputed_map_version()) {
@@ -447,7 +451,7 @@ class RoutingShardNode final : public ShardNode {
   std::vector<uint64_t> server_capacity_bytes_;  // Indexed by server_id. 0 if unknown.
   DiskState disk_;
   RaftTransport transport_;
-  ClusterCopyFilter copy_filter_;
+  ClusterIdFilter cluster_filter_{options_};
   Timer disk_timer_;
   std::map<uint64_t, std::shared_ptr<Inbound>> connections_;
   uint64_t last_connection_id_ = 0;

@@ -9,7 +9,7 @@
 namespace epochfs::server {
 
 VacantNode::VacantNode(Runtime& runtime, ShardNodeOptions options)
-    : runtime_(runtime), options_(std::move(options)), copy_filter_(runtime, options_) {
+    : runtime_(runtime), options_(std::move(options)) {
   runtime_.set_accept_handler(std::bind_front(&VacantNode::accept_connection, this));
 }
 
@@ -35,7 +35,7 @@ void VacantNode::handle_message(uint64_t connection_id, const proto::Message& me
   const std::shared_ptr<InboundConnection>& inbound = connections_.at(connection_id);
   const Requester requester(inbound, message.request_id());
   const proto::Credential& credential = inbound->connection->get_peer_credential();
-  if (copy_filter_.refuse_message(message, credential, inbound) ||
+  if (cluster_filter_.refuse_message(message, *inbound->connection, requester) ||
       exchange_cluster_map(options_, message, credential, requester) || message.has_raft() ||
       message.has_replica_hello()) {
     return;

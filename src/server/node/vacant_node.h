@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "server/node/cluster_copy_filter.h"
+#include "server/node/cluster_id_filter.h"
 #include "server/requester.h"
 #include "server/shard_node.h"
 
@@ -27,7 +27,7 @@ class VacantNode {
 
   Runtime& runtime_;
   ShardNodeOptions options_;
-  ClusterCopyFilter copy_filter_;
+  ClusterIdFilter cluster_filter_{options_};
   std::map<uint64_t, std::shared_ptr<InboundConnection>> connections_;
   uint64_t last_connection_id_ = 0;
 };

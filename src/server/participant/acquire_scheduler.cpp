@@ -502,7 +502,7 @@ proto::PeerReply AcquireScheduler::commit_grant(const Waiter& waiter, GrantDraft
     waiter.status_reads.add_listing(tables_, session_id, CredentialRights(waiter.credential),
                                     waiter.request.listing_read(), grant);
   }
-  hot_objects_.add_snapshots(session_id, waiter.request, grant);
+  hot_objects_.add_snapshots(waiter.request, grant);
   hot_objects_.upgrade_absent_names(session_id, CredentialRights(waiter.credential), grant);
   pages_.encode_grant(waiter.request, grant);
   return reply;

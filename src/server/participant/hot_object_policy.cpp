@@ -8,7 +8,6 @@
 #include "base/probe.h"
 #include "model/cluster_map.h"
 #include "server/participant/hot_object_change.h"
-#include "server/participant/session_progress.h"
 
 namespace epochfs::server {
 namespace {
@@ -113,12 +112,6 @@ LimitsByHolder HotObjectPolicy::find_prepared_statuses(const proto::AcquireReque
 }
 
 void HotObjectPolicy::narrow_request(proto::AcquireRequest& request) {
-  // Release 0.1.0 returns from a merged change before its commit, so a snapshot could miss it.
-  if (!request.waits_for_merged_commits()) {
-    for (const InodeId inode_id : request.mergeable_inode_ids()) {
-      contention_.forbid_hot_state(inode_id, context_.get_runtime().get_time());
-    }
-  }
   const auto is_hot = [&](const proto::Lease& lease) {
     return tables_.hot_objects.contains(lease.begin_inode_id());
   };
@@ -190,7 +183,7 @@ void HotObjectPolicy::adapt_recall(SessionId holder_id, LeaseLimits& limits) {
   }
 }
 
-void HotObjectPolicy::add_snapshots(SessionId session_id, const proto::AcquireRequest& request,
+void HotObjectPolicy::add_snapshots(const proto::AcquireRequest& request,
                                     proto::AcquireReply& grant) {
   absl::btree_set<InodeId> inode_ids;
   for (const proto::Lease& lease : request.required()) {
@@ -211,8 +204,6 @@ void HotObjectPolicy::add_snapshots(SessionId session_id, const proto::AcquireRe
     proto::Object record;
     CHECK(tables_.objects.read_inode(inode_id, record), "hot inode_id={}", inode_id);
     snapshot.set_allocated_status(record.release_status());
-    snapshot.set_applied_sequence(
-        read_session_progress(context_.get_records(), session_id).applied_sequence);
   }
 }
 

@@ -46,8 +46,7 @@ class HotObjectPolicy {
   // all at once.
   void adapt_recall(SessionId holder_id, LeaseLimits& limits);
   // Marks the hot objects in `grant`, and adds a snapshot of each that `request` names.
-  void add_snapshots(SessionId session_id, const proto::AcquireRequest& request,
-                     proto::AcquireReply& grant);
+  void add_snapshots(const proto::AcquireRequest& request, proto::AcquireReply& grant);
   // Makes a writer's leases on single absent names of a hot directory exclusive, where nothing
   // conflicts. The kernel looks up each name before it creates it, which then needs no request.
   void upgrade_absent_names(SessionId session_id, CredentialRights rights,

@@ -37,14 +37,21 @@ Result<std::string> explain_missing_format_version(const proto::MembershipStatus
   }
   if (!outdated_ids.empty()) {
     return make_error(std::errc::protocol_not_supported,
-                      "server_ids={} run an older release; upgrade them before this mount",
-                      outdated_ids);
+                      "server_ids={} run an older release; upgrade them first", outdated_ids);
   }
   if (silent_ids.empty()) {
     return fmt::format("the servers are adopting format_version={}", format_version);
   }
   return fmt::format("format_version={} waits for server_ids={}; start, drain or replace them",
                      format_version, silent_ids);
+}
+
+Result<void> check_root_credential(const proto::Credential& credential) {
+  if (!credential.may_act_as_root()) {
+    return make_error(std::errc::operation_not_permitted,
+                      "credential name={:?} may not act as root", credential.name());
+  }
+  return {};
 }
 
 bool has_running_steps(const proto::ClusterMap& map) {
@@ -88,10 +95,7 @@ PlacementController::PlacementController(Dependencies dependencies)
 Result<void> PlacementController::handle_request(const proto::MembershipRequest& request,
                                                  const proto::Credential& credential,
                                                  const Requester& requester) {
-  if (!credential.may_act_as_root()) {
-    return make_error(std::errc::operation_not_permitted,
-                      "credential name={:?} may not act as root", credential.name());
-  }
+  RETURN_IF_ERROR(check_root_credential(credential));
   ASSIGN_OR_RETURN(proto::ClusterMap map, apply_membership_request(map_, request));
   if (!google::protobuf::util::MessageDifferencer::Equals(map, map_)) {
     spdlog::info("credential name={:?} changes the membership: {}", credential.name(),
@@ -129,6 +133,20 @@ Result<void> PlacementController::check_format_version(uint32_t format_version,
                      explain_missing_format_version(collect_status(), format_version));
   }
   requester.send_reply(std::move(message));
+  return {};
+}
+
+Result<void> PlacementController::finalize_upgrade(const proto::Credential& credential,
+                                                   const Requester& requester) {
+  RETURN_IF_ERROR(check_root_credential(credential));
+  if (!has_format_version(map_, kLatestFormatVersion)) {
+    ASSIGN_OR_RETURN(const std::string reason,
+                     explain_missing_format_version(collect_status(), kLatestFormatVersion));
+    return make_error(std::errc::device_or_resource_busy, "{}", reason);
+  }
+  finalizers_.remove_if([](const UpgradeFinalizer& finalizer) { return finalizer.is_finished(); });
+  finalizers_.emplace_back(dependencies_.context, dependencies_.revocations.get_set(),
+                           dependencies_.set_map, requester);
   return {};
 }
 

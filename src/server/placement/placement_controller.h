@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <optional>
 
 #include "base/result.h"
@@ -8,6 +9,7 @@
 #include "server/coordinator/revocation_list.h"
 #include "server/placement/server_monitor.h"
 #include "server/placement/shard_monitor.h"
+#include "server/placement/upgrade_finalizer.h"
 #include "server/requester.h"
 #include "server/shard_node.h"
 #include "server/space/space_pool.h"
@@ -35,6 +37,8 @@ class PlacementController {
                                             const Requester& requester);
   [[nodiscard]] Result<void> check_format_version(uint32_t format_version,
                                                   const Requester& requester) const;
+  [[nodiscard]] Result<void> finalize_upgrade(const proto::Credential& credential,
+                                              const Requester& requester);
   void assign_home_shard(const proto::HomeShardRequest& request, const Requester& requester);
 
  private:
@@ -54,6 +58,7 @@ class PlacementController {
   const proto::ClusterMap& map_;
   ServerMonitor servers_;
   ShardMonitor shards_;
+  std::list<UpgradeFinalizer> finalizers_;
   Timer timer_;
   TimePoint next_reclaim_time_;
   Timer origin_timer_;

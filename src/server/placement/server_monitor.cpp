@@ -50,7 +50,8 @@ proto::ServerStatus ServerMonitor::get_status(ServerId server_id) const {
     status.set_announced_format_version(server.report.announced_format_version());
   }
   // A server of an older release than the stored formats must not receive a replica.
-  status.set_is_reachable(status.max_format_version() >= get_format_version(map_));
+  status.set_is_reachable(status.max_format_version() >=
+                          std::max(get_format_version(map_), kPreviousFormatVersion));
   status.set_is_lost(server.silence >= std::max(rebuild_delay, kUnreachableTimeout));
   status.set_capacity_bytes(server.report.capacity_bytes());
   return status;

@@ -59,6 +59,7 @@ def run_case():
             cluster.stop_node(name)
             shutil.rmtree(cluster.directory / "data" / name)
         backup_directory.rename(server_directory)
+        cluster.restore_servers("server-0")
         for name in names:
             cluster.start_node(name)
         for name in ("mount-0", "mount-1"):

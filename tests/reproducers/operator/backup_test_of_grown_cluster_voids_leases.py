@@ -2,7 +2,7 @@
 
 Trigger: a cluster has one server from `admin add-server`. Its backup is started beside production,
 with a cluster file and --listen options that name only other addresses. The copy still has the
-added server's production address in its map. It expires a live session and tells that server.
+added server's production address in its map. It ends a live session and tells that server.
 Expected: after the copy has stopped, that session's mount reads what another mount commits.
 Control: the copy is not started.
 """
@@ -13,7 +13,7 @@ import tomllib
 
 from support.cluster import start_cluster
 from support.files import read_file, write_file
-from support.processes import EPOCHFS, run_command, wait_until
+from support.processes import EPOCHFS, require_within, run_command
 from support.runner import IS_CONTROL, run_reproducer
 
 ADDED_SERVER_ID = 3
@@ -43,11 +43,17 @@ def take_backup(cluster):
     cluster.run_admin("status", "--wait=100s")
 
 
-def run_copy_until_expiry(cluster, session_id):
+def run_copy(cluster):
     name = tomllib.loads((cluster.directory / "cluster.toml").read_text())["name"]
     addresses = [f"127.0.0.2:{7900 + server_id}" for server_id in range(4)]
     config_path = cluster.work_directory / "copy.toml"
     config_path.write_text(f'name = "{name}"\nservers = {addresses[:3]}\nshard_count = 3\n')
+    run_command(
+        *(EPOCHFS, "restore", cluster.work_directory / "test.plan", f"--config={config_path}"),
+        *(cluster.work_directory / name for name in cluster.list_nodes("server")),
+        *("--test", f"--authority={cluster.directory}/authority"),
+        *("--server", ADDED_SERVER_ID, cluster.get_address(f"server-{ADDED_SERVER_ID}")),
+    )
     processes = []
     for server_id, address in enumerate(addresses):
         options = [f"--config={config_path}", f"--id={server_id}", f"--listen={address}"]
@@ -55,7 +61,7 @@ def run_copy_until_expiry(cluster, session_id):
         options += [f"--credential={cluster.directory}/credentials/server-{server_id}.pem"]
         options += [f"--revocation-file={cluster.work_directory}/revocations-{server_id}"]
         processes.append(cluster.start_logged_process("copy", EPOCHFS, "server", *options))
-    wait_until(lambda: f"session_id={session_id} of client" in cluster.read_log("copy"), 20)
+    require_within(lambda: "leading term=" in cluster.read_log("copy"), 60, "a leader of the copy")
     time.sleep(3)  # No log line or status shows that the other shards were told.
     for process in processes:
         process.kill()
@@ -82,7 +88,7 @@ def run_case():
         take_backup(cluster)
         read_file(cluster.get_path(reader, "file"))
         if not IS_CONTROL:
-            run_copy_until_expiry(cluster, get_session_id(cluster, reader))
+            run_copy(cluster)
 
         write_file(cluster.get_path(writer, "file"), b"new")
         cluster.flush_mount(writer)

@@ -25,7 +25,8 @@ def run_case():
         old_address = cluster.get_address("server-2")
         new_address = f"{old_address.split(':')[0]}:7900"
         config_path = cluster.directory / "cluster.toml"
-        config_path.write_text(config_path.read_text().replace(old_address, new_address))
+        text = config_path.read_text().replace(old_address, new_address)
+        config_path.write_text(f"previous_servers = {[old_address]}\n{text}")
         cluster.restart_node("server-2")
         require_within(cluster.get_admin_status, 60, "a leader")
         cluster.restart_node("server-3")

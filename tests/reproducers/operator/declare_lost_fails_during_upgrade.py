@@ -1,7 +1,7 @@
 """`admin declare-lost` fails in a partly upgraded cluster.
 
-Trigger: server 2 of 3 is dead, and server 1 is upgraded from 0.1.0, so the shard waits and `admin
-status` advises `declare-lost 2`. Server 0 still runs 0.1.0. With --control it is upgraded too.
+Trigger: server 2 of 3 is dead, and server 1 is upgraded from 0.3.0, so the shard waits and `admin
+status` advises `declare-lost 2`. Server 0 still runs 0.3.0. With --control it is upgraded too.
 
 Expected: the command exits with 0.
 """

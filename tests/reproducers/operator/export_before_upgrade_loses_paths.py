@@ -1,6 +1,6 @@
 """Before the servers are upgraded, `admin export` stalls, loses the paths, and succeeds.
 
-Trigger: the cluster runs release 0.2.0, and the command is of the current release. An evicted
+Trigger: the cluster runs release 0.3.0, and the command is of the current release. An evicted
 session has saved a file in a committed directory.
 Expected: the export has that file under its path, or fails.
 Control: the servers and edges are upgraded before the export.
@@ -13,7 +13,7 @@ from support.runner import IS_CONTROL, make_outcome, run_reproducer
 
 def run_case():
     options = ["--servers=1", "--mounts=1", "--rtt=4ms", "--lease=4s"]
-    with start_cluster(*options, binary=RELEASED_BINARY.replace("0.1.0", "0.2.0")) as cluster:
+    with start_cluster(*options, binary=RELEASED_BINARY) as cluster:
         directory = cluster.get_mount_path(0) / "project"
         directory.mkdir()
         (directory / "committed").write_text("committed")

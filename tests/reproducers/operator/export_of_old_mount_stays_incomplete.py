@@ -6,19 +6,15 @@ Expected: the export writes the file and exits with 0.
 Control: the mount runs the new release too. All nodes restart in the same way.
 """
 
-import os
-
 from support.cluster import start_cluster
 from support.processes import EPOCHFS, RELEASED_BINARY, require_within
 from support.runner import IS_CONTROL, run_reproducer
-
-OLD_BINARY = os.environ.get("OLD_BINARY", RELEASED_BINARY)
 
 
 def run_case():
     with start_cluster(
         *("--servers=1", "--mounts=1", "--rtt=4ms", "--lease=4s"),
-        binary=EPOCHFS if IS_CONTROL else OLD_BINARY,
+        binary=EPOCHFS if IS_CONTROL else RELEASED_BINARY,
     ) as cluster:
         mount_path = cluster.get_mount_path(0)
         (mount_path / "committed").write_text("committed")

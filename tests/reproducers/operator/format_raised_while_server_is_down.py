@@ -1,8 +1,8 @@
-"""The format version is raised while a server is down, which returns with 0.1.0 and leads.
+"""The format version is raised while a server is down, which returns with 0.3.0 and leads.
 
-Trigger: 4 of 5 servers are upgraded from 0.1.0. Server 1 is stopped to get the previous package
+Trigger: 4 of 5 servers are upgraded from 0.3.0. Server 1 is stopped to get the previous package
 back. Meanwhile server 4 is upgraded. A mount saves small overwrites, and server 1 returns with
-0.1.0 and its intact disk. With --control server 4 keeps 0.1.0.
+0.3.0 and its intact disk. With --control server 4 keeps 0.3.0.
 
 Expected: another mount reads the saved content of each file.
 """

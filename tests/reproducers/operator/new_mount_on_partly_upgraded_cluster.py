@@ -1,7 +1,7 @@
 """A new mount accepts a partly upgraded cluster, and an old shard rejects its saved epochs.
 
 Trigger: during a rolling upgrade, servers 1 and 2 run the current release and server 0 still runs
-0.1.0. A machine that already has the new package mounts. On that mount a user runs a program, runs
+0.3.0. A machine that already has the new package mounts. On that mount a user runs a program, runs
 `chmod -x` on a script, and then saves 10 files with fsync. No fault is injected. With --control all
 three servers are upgraded first.
 

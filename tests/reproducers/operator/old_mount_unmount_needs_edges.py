@@ -1,10 +1,10 @@
-"""A flushed 0.2.0 mount that stops together with its edges blocks its files on upgraded servers.
+"""A flushed 0.3.0 mount that stops together with its edges blocks its files on upgraded servers.
 
-Trigger: the server is upgraded from 0.2.0. A 0.2.0 mount writes a file and flushes it. Its office
+Trigger: the server is upgraded from 0.3.0. A 0.3.0 mount writes a file and flushes it. Its office
 then shuts down: the edges and the mount get SIGTERM at the same time.
 
 Expected: another office reads the file within 15 s.
-Control: the server restarts with 0.2.0.
+Control: the server restarts with 0.3.0.
 """
 
 import signal
@@ -16,9 +16,8 @@ from support.runner import IS_CONTROL, run_reproducer
 
 
 def run_case():
-    previous_binary = RELEASED_BINARY.replace("0.1.0", "0.2.0")
-    with start_cluster("--servers=1", "--sites=2", "--lease=3s", binary=previous_binary) as cluster:
-        cluster.restart_node("server-0", previous_binary if IS_CONTROL else EPOCHFS)
+    with start_cluster("--servers=1", "--sites=2", "--lease=3s", binary=RELEASED_BINARY) as cluster:
+        cluster.restart_node("server-0", RELEASED_BINARY if IS_CONTROL else EPOCHFS)
         cluster.wait_until_healthy()
         (cluster.get_mount_path(0) / "build").mkdir()
         (cluster.get_mount_path(0) / "build/file").write_text("saved")

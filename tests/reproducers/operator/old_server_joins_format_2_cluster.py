@@ -1,7 +1,7 @@
-"""A 0.1.0 server with an empty disk joins a cluster of a later format, and undoes saved writes.
+"""A 0.3.0 server with an empty disk joins a cluster of a later format, and undoes saved writes.
 
-Trigger: the cluster has format version 2. The machine of server 0 is replaced by one with an empty
-disk whose image still has release 0.1.0. With --control the replacement has the current release.
+Trigger: the cluster has format version 4. The machine of server 0 is replaced by one with an empty
+disk whose image still has release 0.3.0. With --control the replacement has the current release.
 
 Expected: the old server is refused, or is harmless. A file with saved small overwrites reads back
 as it was saved, and fsck is clean.

@@ -39,6 +39,7 @@ def run_case():
         for name in cluster.list_nodes("server"):
             shutil.rmtree(cluster.get_data_path(name))
         shutil.copytree(backup_path, cluster.get_data_path("server-0"))
+        cluster.restore_servers("server-0")
         for name in cluster.list_nodes("server"):
             cluster.start_node(name)
         cluster.wait_until_healthy()

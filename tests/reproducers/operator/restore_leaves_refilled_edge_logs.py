@@ -1,9 +1,9 @@
 """After the documented restore, the edges keep a mount's epochs, and `admin discard` frees none.
 
-Trigger: a mount has uncommitted epochs at step 1 of the restore. It sends them to the emptied edges
-again in step 4, before it reaches the servers. The operator remounts, and discards the session.
+Trigger: a mount has uncommitted epochs during the restore. It sends them to the emptied edges
+again before it reaches the servers. The operator remounts, and discards the session.
 Expected: the edge stores less than MAX_STORED_BYTES.
-Control: the mount is killed before step 4.
+Control: the mount is killed before the edge starts.
 """
 
 import os
@@ -43,6 +43,7 @@ def run_case():
             cluster.stop_node(name)
             shutil.rmtree(cluster.get_data_path(name))
         shutil.copytree(backup_path, cluster.get_data_path("server-0"))
+        cluster.restore_servers("server-0")
         if IS_CONTROL:
             cluster.kill_node("mount-0", signal.SIGKILL)
         cluster.start_node("edge-0")

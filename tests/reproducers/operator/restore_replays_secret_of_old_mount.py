@@ -1,6 +1,6 @@
-"""After a restore, a secret that a 0.2.0 mount has saved is replayed without the earlier chmod.
+"""After a restore, a secret that a 0.3.0 mount has saved is replayed without the earlier chmod.
 
-Trigger: that of restore_replays_secret_without_chmod.py, with mounts of release 0.2.0 on an
+Trigger: that of restore_replays_secret_without_chmod.py, with mounts of release 0.3.0 on an
 upgraded server and upgraded edges.
 Expected: another user cannot read the secret. It was never readable.
 Control: the writer's mount is killed before the edges start.
@@ -24,7 +24,7 @@ def has_secret(directory):
 
 def run_case():
     options = ["--servers=1", "--shards=1", "--rtt=4ms", "--lease=6s", "-o", "busy_poll=0"]
-    with start_cluster(*options, binary=RELEASED_BINARY.replace("0.1.0", "0.2.0")) as cluster:
+    with start_cluster(*options, binary=RELEASED_BINARY) as cluster:
         writer_path, other_path = cluster.get_mount_path(0), cluster.get_mount_path(1)
         data_path = cluster.get_data_path("server-0")
         backup_path = cluster.work_directory / "backup"
@@ -50,6 +50,7 @@ def run_case():
             cluster.stop_node(name)
             shutil.rmtree(cluster.get_data_path(name))
         shutil.copytree(backup_path, data_path)
+        cluster.restore_servers("server-0")
         cluster.stop_node("mount-1", signal.SIGKILL)
         if IS_CONTROL:
             cluster.kill_node("mount-0")
@@ -59,7 +60,7 @@ def run_case():
             edge_paths = list(map(cluster.get_data_path, edge_names))
             require_within(lambda: all(map(has_secret, edge_paths)), 60, "refilled edges")
         cluster.start_node("server-0")
-        cluster.start_node("mount-1")
+        cluster.start_node("mount-1", EPOCHFS)
 
         user = cluster.start_user_process(USER_ID)
         content = user.run_call(read_file, f"{other_path}/project/keys/key")

@@ -1,7 +1,7 @@
-"""During an upgrade, `stat` misses the changes of 0.1.0 mounts.
+"""During an upgrade, `stat` misses the changes of 0.3.0 mounts.
 
 Trigger: the documented upgrade has reached step 4. Servers, edges and one mount run the current
-release. Two mounts still run 0.1.0, and create subdirectories of one directory in turn. After each
+release. Two mounts still run 0.3.0, and create subdirectories of one directory in turn. After each
 mkdir has returned, the new mount calls stat on the directory. With --control all mounts are
 upgraded.
 

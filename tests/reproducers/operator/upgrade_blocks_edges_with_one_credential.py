@@ -1,7 +1,7 @@
 """After an upgrade, a clean unmount blocks its files if the edges share a credential.
 
-Trigger: the three edges of a 0.2.0 cluster use one credential, which "names a role, not a machine".
-The server is upgraded. A 0.2.0 mount writes a file, flushes it and gets SIGTERM. No node fails.
+Trigger: the three edges of a 0.3.0 cluster use one credential, which "names a role, not a machine".
+The server is upgraded. A 0.3.0 mount writes a file, flushes it and gets SIGTERM. No node fails.
 With --kill the mount is killed after `close` instead.
 
 Expected: another mount reads the file within 20 s.
@@ -23,8 +23,7 @@ def get_credential_path(cluster, name):
 
 
 def run_case():
-    previous_binary = RELEASED_BINARY.replace("0.1.0", "0.2.0")
-    with start_cluster("--servers=1", "--lease=3s", binary=previous_binary) as cluster:
+    with start_cluster("--servers=1", "--lease=3s", binary=RELEASED_BINARY) as cluster:
         for name in ("edge-1", "edge-2"):
             if not IS_CONTROL:
                 shutil.copy(

@@ -1,7 +1,7 @@
-"""A server refuses a `cluster-map` that 0.1.0 wrote.
+"""A server refuses a `cluster-map` that 0.3.0 wrote.
 
-Trigger: `admin add-server` adds a machine that still has release 0.1.0 to a cluster of format
-version 2. The server stays `down`, so the operator installs the current release and restarts it.
+Trigger: `admin add-server` adds a machine that still has release 0.3.0 to a cluster of format
+version 4. The server stays `down`, so the operator installs the current release and restarts it.
 With --control the added server has the current release from the start, and is restarted too.
 
 Expected: the restarted server runs, and `admin status` lists it as `up`.

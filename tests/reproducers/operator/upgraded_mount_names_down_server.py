@@ -1,6 +1,6 @@
 """One of five servers is down during an upgrade, and no upgraded machine can mount any more.
 
-Trigger: server 4 of a 0.2.0 cluster dies. The four others are upgraded. A workstation installs the
+Trigger: server 4 of a 0.3.0 cluster dies. The four others are upgraded. A workstation installs the
 package and mounts again.
 
 Expected: the mount works, or else it names that server and the remedy, and works once the server
@@ -17,8 +17,7 @@ from support.runner import IS_CONTROL, run_reproducer
 
 
 def run_case():
-    previous_binary = RELEASED_BINARY.replace("0.1.0", "0.2.0")
-    with start_cluster("--shards=1", "--mounts=1", "--edges=0", binary=previous_binary) as cluster:
+    with start_cluster("--shards=1", "--mounts=1", "--edges=0", binary=RELEASED_BINARY) as cluster:
         if not IS_CONTROL:
             cluster.kill_node("server-4")
         for server_id in range(5 if IS_CONTROL else 4):

@@ -153,6 +153,15 @@ class Cluster:
             self.restart_node(name, EPOCHFS)
             time.sleep(1)
 
+    def restore_servers(self, *names):
+        """Makes the data directories of the stopped servers `names` replace their original."""
+        run_command(
+            *(EPOCHFS, "restore", self.work_directory / "restore.plan", "--replace"),
+            *map(self.get_data_path, names),
+            f"--config={self.directory}/cluster.toml",
+            f"--authority={self.directory}/authority",
+        )
+
     def run_mount_command(self, command, index, *arguments):
         name = f"mount-{index}"
         program = self.command_lines[name][: len(self.get_command_prefix(name)) + 1]
@@ -193,7 +202,7 @@ class Cluster:
         )
 
     def wait_until_healthy(self, timeout=60):
-        time.sleep(2.5)  # A leader of release 0.1.0 reports states that are up to 1 s old.
+        time.sleep(2.5)  # The leader of shard 0 probes the servers once a second.
         require_within(self.is_healthy, timeout, "healthy shards", 0.3)
 
     def start_process(self, *command, **options):

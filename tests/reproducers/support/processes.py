@@ -11,7 +11,7 @@ from pathlib import Path
 import harness
 
 EPOCHFS = str(harness.EPOCHFS)
-RELEASED_BINARY = str(harness.REPOSITORY / "build-releases/0.1.0/epochfs")
+RELEASED_BINARY = str(harness.REPOSITORY / "build-releases/0.3.0/epochfs")
 
 
 def run_command(*arguments, timeout=120, check=True, **options):

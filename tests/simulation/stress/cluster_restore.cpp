@@ -95,6 +95,15 @@ Result<void> run_cluster_restore(StressRun& run) {
       cluster.isolate_host(mount->get_address());
     }
   }
+  // Otherwise the disks went back without `epochfs restore`, as with reverted volume snapshots.
+  if (cluster.get_options().seed % 4 < 2) {
+    proto::RestorePlan plan;
+    plan.set_cluster_id(1);
+    plan.add_replaced_cluster_ids(0);
+    for (ServerId server_id = 0; server_id < cluster.get_server_count(); ++server_id) {
+      cluster.get_server(server_id).apply_restore_plan(plan);
+    }
+  }
   cluster.restart_all_servers();
   TestClient& new_mount = cluster.add_client();
   for (uint64_t index = random.draw_below(30); index > 0; --index) {
