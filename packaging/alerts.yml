@@ -22,6 +22,30 @@ groups:
           summary: Shards without a leader wait for server {{ $labels.server }}
           description: Start it, or declare it lost. See "Shard waits for a server".
 
+      - alert: EpochfsStoreDamaged
+        expr: epochfs_store_damaged_intervals > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} has unrepaired damage on {{ $labels.instance }}
+          description: Start all servers of the shard, and run epochfs fsck. See "Damaged data".
+
+      - alert: EpochfsStoreRepaired
+        expr: >-
+          increase(epochfs_store_repairs_total[1h]) > 0
+          or (epochfs_store_repairs_total unless epochfs_store_repairs_total offset 1h)
+        labels: {severity: warning}
+        annotations:
+          summary: Damaged data was repaired on {{ $labels.instance }}
+          description: Its disk or memory may be failing. See "Damaged data".
+
+      - alert: EpochfsScrubOverdue
+        expr: time() - (epochfs_store_scrub_finish_time_seconds != 0) > 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: Shard {{ $labels.shard }} was not scrubbed for 30 days on {{ $labels.instance }}
+          description: Raise --scrub-rate, or lower --scrub-interval. See "Damaged data".
+
       - alert: EpochfsReplicaMissing
         expr: epochfs_shard_healthy_replicas < epochfs_shard_replicas
         for: 10m

@@ -16,10 +16,8 @@ table cannot be read, and keeps an OK status. RocksDB 8.7 fixes that.
 
 ## Fix
 
-Every iterator sets `ignore_range_deletions`, which avoids that code. While a store has a range
-tombstone, from the installation of a snapshot by any release, a scan confirms each key with a
-lookup. The garbage collector compacts such tombstones away. Pages of every kind, replica copies and
-`fsck` use this one scan.
+Before RocksDB 8.7, every iterator sets `ignore_range_deletions`, which avoids that code. At first a scan confirmed each key
+with a lookup while the store had a range tombstone. A store now [has none](../damage-repair.md#erase_all).
 
 ## Rejected options
 

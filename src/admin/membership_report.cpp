@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "admin/store_report.h"
 #include "config/quantity.h"
 #include "model/cluster_map.h"
 
@@ -60,6 +61,9 @@ std::string_view get_shard_state(const proto::MembershipStatus& status, ShardId 
   if (is_moving(placement)) {
     return "moving";
   }
+  if (std::ranges::any_of(report.stores(), &proto::StoreHealth::damaged_interval_count)) {
+    return "damaged";
+  }
   return report.healthy_server_ids_size() < placement.server_ids_size() ? "degraded" : "healthy";
 }
 
@@ -75,7 +79,8 @@ Json describe_shard(const proto::MembershipStatus& status, ShardId shard_id) {
           {"healthy_servers", report.healthy_server_ids()},
           {"session_count", report.session_count()},
           {"used_bytes", report.used_bytes()},
-          {"copied_bytes", report.copied_bytes()}};
+          {"copied_bytes", report.copied_bytes()},
+          {"stores", describe_stores(report)}};
 }
 
 // An edge that has left its site is retiring while sessions may still depend on it.
@@ -213,6 +218,7 @@ std::string format_cluster(const Json& report) {
   for (const Json& shard : report["shards"]) {
     text += format_shard(shard);
   }
+  text += format_stores(report["shards"]);
   text += report["edges"].empty() ? "" : "\nSITE            STATE     SESSIONS  EDGE\n";
   for (const Json& edge : report["edges"]) {
     text += fmt::format("{:<15} {:<10}{:<10}{}\n", format_value(edge["site"]),

@@ -33,6 +33,7 @@ struct ServerOptions {
   DaemonOptions daemon;
   uint64_t cache_bytes = 1280 * kMiB;
   uint64_t delta_cache_limit_bytes = 64 * kGiB;
+  raft::ReplicaOptions replica;
 };
 
 void hand_over_leaderships(server::ServerHost& host) {
@@ -161,14 +162,14 @@ Result<void> run_server(const ServerOptions& options) {
                                        .cache_bytes = options.cache_bytes,
                                        .min_replica_count = replica_count});
   server::ServerHost host(
-      platform,
-      {.cluster_map = stored_map.value_or(map),
-       .file_map = map,
-       .server_id = server_id,
-       .server_capacity_bytes = capacity_bytes,
-       .get_disk_headroom_bytes = [&disk =
-                                       *daemon.disk_monitor] { return disk.get_headroom_bytes(); },
-       .is_freeing_disk_space = [&platform] { return platform.is_freeing_disk_space(); }});
+      platform, {.cluster_map = stored_map.value_or(map),
+                 .file_map = map,
+                 .server_id = server_id,
+                 .server_capacity_bytes = capacity_bytes,
+                 .get_disk_headroom_bytes =
+                     [&disk = *daemon.disk_monitor] { return disk.get_headroom_bytes(); },
+                 .is_freeing_disk_space = [&platform] { return platform.is_freeing_disk_space(); },
+                 .replica = options.replica});
   net::ThreadedRuntime& cache_runtime =
       daemon.network->create_runtime(shared_cache::kCacheServiceId);
   std::optional<shared_cache::CacheService> delta_cache;
@@ -220,13 +221,24 @@ void add_server_command(CLI::App& parent) {
   add_size_option(command, "--delta-cache", options->delta_cache_limit_bytes,
                   "Disk space for the bases of uploaded deltas, or 0 for none")
       ->default_str("64GiB");
+  add_size_option(command, "--scrub-rate", options->replica.scrub_bytes_per_second,
+                  "Data that each replica verifies per second during a scrub")
+      ->default_str("8MiB");
+  add_duration_option(command, "--scrub-interval", options->replica.scrub_interval,
+                      "Time from the end of a replica's scrub to the start of the next")
+      ->default_str("168h");
   net::NetworkNodeOptions& network = options->daemon.network;
   command
       .add_option("--revocation-file", network.revocation_path,
                   "Keeps the revocations across a restore of the data directory (default: the "
                   "credential's path with the suffix .revocations)")
       ->type_name("FILE");
-  set_command_action(command, [options, &network] {
+  set_command_action(command, [options, &network]() -> Result<void> {
+    if (const uint64_t rate = options->replica.scrub_bytes_per_second;
+        rate < kMiB || rate > 64 * kGiB) {
+      return make_error(std::errc::invalid_argument,
+                        "--scrub-rate={} is not between 1MiB and 64GiB", rate);
+    }
     if (network.revocation_path.empty()) {
       network.revocation_path = network.credential_path.string() + ".revocations";
     }

@@ -1,1 +1,1 @@
-epochfs_add_library(raft epochfs_model epochfs_runtime spdlog::spdlog)
+epochfs_add_library(raft epochfs_model epochfs_storage spdlog::spdlog)

@@ -32,6 +32,7 @@ void FollowerProgress::record_process_id(uint64_t process_id) {
     applied_index_ = 0;
     snapshot_index_ = 0;
     is_verified_ = false;
+    store_health_.reset();
     start_probing(context_.get_log().get_last_index());
   }
   process_id_ = process_id;
@@ -74,6 +75,7 @@ void FollowerProgress::receive_rejection(const proto::RaftAppendRejection& rejec
     return;
   }
   state_ = State::kAwaitingSnapshot;
+  has_own_store_ = !rejection.needs_snapshot() && hint.index != 0;
   // The follower's base is committed. Without this, a leader that needs the follower in order to
   // commit might never apply enough for a snapshot.
   minimum_snapshot_index_ = std::min(rejection.base_index(), log.get_last_index());

@@ -30,8 +30,19 @@ class FollowerProgress {
   // While the follower waits for a snapshot: the lowest index that the snapshot may have.
   [[nodiscard]] std::optional<uint64_t> get_minimum_snapshot_index() const;
   // The running transfer needs only the entries after `index`.
-  void set_snapshot_index(uint64_t index) { snapshot_index_ = index; }
+  void set_snapshot_index(uint64_t index) {
+    snapshot_index_ = index;
+    has_own_store_ = false;
+  }
+  // While it waits for a snapshot: whether the first chunk would erase any data.
+  [[nodiscard]] bool has_own_store() const { return has_own_store_; }
   void finish_snapshot(uint64_t snapshot_index);
+
+  void set_store_health(const proto::StoreHealth& health) { store_health_ = health; }
+  // Absent until the follower's current process has reported it, which 0.3.0 never does.
+  [[nodiscard]] const std::optional<proto::StoreHealth>& get_store_health() const {
+    return store_health_;
+  }
 
   // Remembers the durable index. It is confirmed once the same process has answered `round`.
   void begin_confirmation(uint64_t round) {
@@ -78,6 +89,8 @@ class FollowerProgress {
   uint64_t confirmation_round_ = 0;
   uint64_t unconfirmed_index_ = 0;
   uint64_t silent_tick_count_ = 0;
+  std::optional<proto::StoreHealth> store_health_;
+  bool has_own_store_ = false;
   bool is_verified_ = false;
   bool is_stopping_ = false;
   bool is_heartbeat_due_ = false;

@@ -9,6 +9,10 @@ namespace epochfs::raft {
 
 void LogCompactor::compact_log(const Leadership* leadership) {
   if (!context_.has_usable_store()) {
+    // The snapshot that replaces a damaged store may be older than that store.
+    running_flush_.cancel_callbacks();
+    is_flushing_ = false;
+    flushed_position_ = discardable_position_ = context_.get_log().get_base_position();
     return;
   }
   start_flush_if_due();
@@ -57,12 +61,12 @@ void LogCompactor::start_flush_if_due() {
   is_flushing_ = true;
   // The latest interval is kept for followers that lag, unless a large batch has enlarged it.
   const bool is_oversized = unflushed_bytes > 2 * interval_bytes;
-  store_.flush_in_background([this, position, is_oversized] {
+  store_.flush_in_background(running_flush_.guard_callback([this, position, is_oversized] {
     is_flushing_ = false;
     discardable_position_ = is_oversized ? position : flushed_position_;
     flushed_position_ = position;
     on_flushed_();
-  });
+  }));
 }
 
 }  // namespace epochfs::raft

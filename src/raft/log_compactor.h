@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/lifetime.h"
 #include "raft/leadership.h"
 #include "raft/raft_context.h"
 #include "raft/replicated_store.h"
@@ -28,6 +29,7 @@ class LogCompactor {
   ReplicatedStore& store_;
   Task on_flushed_;
   bool is_flushing_ = false;
+  Lifetime running_flush_;
   LogPosition flushed_position_;
   LogPosition discardable_position_;
 };

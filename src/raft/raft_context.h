@@ -91,9 +91,13 @@ class RaftContext {
   // A member whose store has stalled acts like a stopping one until the store continues.
   void set_store_stalled(bool is_stalled) { is_store_stalled_ = is_stalled; }
   void set_placement_outdated(bool is_outdated) { is_placement_outdated_ = is_outdated; }
-  [[nodiscard]] bool is_stopping() const {
-    return is_stopping_ || is_store_stalled_ || is_placement_outdated_;
+  // So does one with damage that keeps it from serving. But it campaigns if no other member leads,
+  // because repairs need members that have applied the same entries.
+  void set_store_impaired(bool is_impaired) { is_store_impaired_ = is_impaired; }
+  [[nodiscard]] bool may_campaign() const {
+    return !is_stopping_ && !is_store_stalled_ && !is_placement_outdated_;
   }
+  [[nodiscard]] bool is_stopping() const { return !may_campaign() || is_store_impaired_; }
 
   // While the store is backlogged, a follower acknowledges no further entry, which bounds its log.
   void set_store_backlogged(bool is_backlogged) { is_store_backlogged_ = is_backlogged; }
@@ -141,6 +145,7 @@ class RaftContext {
   bool is_halted_ = false;
   bool is_stopping_ = false;
   bool is_store_stalled_ = false;
+  bool is_store_impaired_ = false;
   bool is_placement_outdated_ = false;
   bool is_store_backlogged_ = false;
   RaftEffects effects_;

@@ -21,6 +21,7 @@ constexpr uint64_t kFirstCampaignDelayTicks = 5;
 // Followers that suspect their leader campaign in the order of the members, this far apart.
 constexpr uint64_t kSuspicionStepTicks = 2;
 constexpr uint64_t kStableLeaderTicks = 30;
+constexpr uint64_t kImpairedCampaignDelayTicks = 30;
 // A member without a leader reports the peers that it waits for after this long, and logs them
 // again at this interval.
 constexpr uint64_t kAwaitedReportTicks = 30;
@@ -161,13 +162,16 @@ bool RaftCore::dispatch_message(proto::RaftMessage& message) {
     }
   } else if (message.has_append_reply() && find_follower(sender_id) != nullptr) {
     find_follower(sender_id)->receive_reply(message.append_reply());
+  } else if (message.has_store_health() && find_follower(sender_id) != nullptr) {
+    find_follower(sender_id)->set_store_health(message.store_health());
   } else if (message.has_transfer_request() && following_ && !context_.is_stopping()) {
     PROBE("raft.leadership_transfer");
     start_campaign(proto::RAFT_VOTE_PHASE_VOTE);
   } else if (message.has_snapshot_chunk()) {
     return follow_leader(sender_id) != nullptr;
   }
-  return message.has_snapshot_reply() && leadership_;
+  return (message.has_snapshot_reply() && leadership_) || message.has_repair_request() ||
+         message.has_repair_reply() || message.has_replacement_permit();
 }
 
 void RaftCore::receive_status_reply(const proto::RaftMessage& message) {
@@ -284,7 +288,8 @@ void RaftCore::schedule_first_campaign() {
 
 void RaftCore::start_campaign(proto::RaftVotePhase first_phase) {
   clear_role();
-  if (recovery_.is_verified() && context_.has_usable_store() && !context_.is_stopping() &&
+  if (recovery_.is_verified() && context_.has_usable_store() && context_.may_campaign() &&
+      (!context_.is_stopping() || leaderless_tick_count_ >= kImpairedCampaignDelayTicks) &&
       context_.is_voter(context_.get_server_id())) {
     campaign_.emplace(context_, first_phase);
     check_campaign();

@@ -20,7 +20,7 @@ class RaftCore {
 
   void advance_tick();
   // Returns `message` if it belongs to a snapshot transfer between the current leader and a
-  // follower. The owner handles those.
+  // follower, or to a repair. The owner handles those.
   [[nodiscard]] std::optional<proto::RaftMessage> receive_message(proto::RaftMessage message);
   // Queues the messages that the inputs, appends and syncs since the previous call require.
   void send_messages();
@@ -43,7 +43,7 @@ class RaftCore {
   [[nodiscard]] FollowerProgress* find_follower(ServerId peer_id);
   // Returns whether `message` is of the current term, after adopting a higher one.
   bool synchronize_term(const proto::RaftMessage& message);
-  // Returns whether `message` belongs to a snapshot transfer.
+  // Returns whether `message` belongs to a snapshot transfer or a repair.
   bool dispatch_message(proto::RaftMessage& message);
   void receive_status_reply(const proto::RaftMessage& message);
   void answer_vote_request(ServerId candidate_id, const proto::RaftVoteRequest& request);

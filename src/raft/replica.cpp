@@ -15,7 +15,9 @@
 #include "raft/replicated_store.h"
 #include "raft/snapshot_receiver.h"
 #include "raft/snapshot_sender.h"
+#include "raft/store_maintenance.h"
 #include "runtime/timer.h"
+#include "storage/damage_registry.h"
 
 namespace epochfs::raft {
 namespace {
@@ -41,6 +43,7 @@ class RaftReplica final : public Replica {
         compactor_(context_, store_, [this] { schedule_processing(); }),
         snapshot_sender_(context_, store_, [this] { schedule_processing(); }),
         snapshot_receiver_(context_, store_, [this] { schedule_processing(); }),
+        maintenance_(runtime, context_, core_, store_, [this] { schedule_processing(); }),
         tick_timer_(runtime) {
     schedule_tick();
     schedule_processing();
@@ -51,9 +54,11 @@ class RaftReplica final : public Replica {
     report_lost_leadership();
     if (transfer && transfer->has_snapshot_chunk()) {
       snapshot_receiver_.receive_chunk(transfer->sender_id(), transfer->snapshot_chunk());
-    } else if (transfer) {
+    } else if (transfer && transfer->has_snapshot_reply()) {
       snapshot_sender_.receive_reply(*core_.get_leadership(), transfer->sender_id(),
                                      transfer->snapshot_reply());
+    } else if (transfer) {
+      maintenance_.receive_message(*transfer);
     }
     schedule_processing();
   }
@@ -130,7 +135,19 @@ class RaftReplica final : public Replica {
     }
     report.set_copied_bytes(snapshot_sender_.get_copied_bytes());
     report.set_log_bytes(log_.get_total_bytes());
+    *report.add_stores() = get_store_health();
+    if (const Leadership* leadership = core_.get_leadership()) {
+      for (const auto& [follower_id, follower] : leadership->get_followers()) {
+        if (const auto& health = follower.get_store_health(); health && follower.is_responsive()) {
+          *report.add_stores() = *health;
+        }
+      }
+    }
     return report;
+  }
+
+  [[nodiscard]] proto::StoreHealth get_store_health() const override {
+    return maintenance_.get_health();
   }
 
   [[nodiscard]] std::optional<ServerId> get_leader_id() const override {
@@ -166,6 +183,7 @@ class RaftReplica final : public Replica {
       store_.advance_tick();
       core_.advance_tick();
       snapshot_sender_.advance_tick();
+      maintenance_.advance_tick();
       report_lost_leadership();
       update_stall_messages();
       process_changes();
@@ -195,6 +213,7 @@ class RaftReplica final : public Replica {
       schedule_processing();
     }
     snapshot_sender_.update_transfers(leadership);
+    maintenance_.continue_work();
     compactor_.compact_log(leadership);
     perform_effects();
     apply_batches();
@@ -268,7 +287,8 @@ class RaftReplica final : public Replica {
   void report_progress() {
     const Leadership* leadership = core_.get_leadership();
     const LogPosition applied = context_.get_applied_position();
-    if (leadership == nullptr || applied.term != context_.get_term()) {
+    if (leadership == nullptr || applied.term != context_.get_term() ||
+        (!is_serving_ && store_.get_damage().lacks_required_key())) {
       return;
     }
     if (!std::exchange(is_serving_, true)) {
@@ -322,6 +342,7 @@ class RaftReplica final : public Replica {
   LogCompactor compactor_;
   SnapshotSender snapshot_sender_;
   SnapshotReceiver snapshot_receiver_;
+  StoreMaintenance maintenance_;
   ProposalQueue proposals_;
   std::deque<HealthCheck> health_checks_;
   uint64_t tick_count_ = 0;

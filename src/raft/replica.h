@@ -88,6 +88,7 @@ class Replica {
 
   // Sets the fields that describe the replication.
   [[nodiscard]] virtual proto::ShardReport make_report() const = 0;
+  [[nodiscard]] virtual proto::StoreHealth get_store_health() const = 0;
   [[nodiscard]] virtual std::optional<ServerId> get_leader_id() const = 0;
   // On a leader: the members, itself included, that answer and have caught up.
   [[nodiscard]] virtual std::vector<ServerId> get_healthy_member_ids() const = 0;

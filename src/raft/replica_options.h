@@ -31,6 +31,9 @@ struct ReplicaOptions {
   uint64_t max_log_bytes = 512 * kMiB;
   // Limit on a snapshot transfer to a learner, while the log is below half of `max_log_bytes`.
   uint64_t learner_bytes_per_second = 64 * kMiB;
+  uint64_t scrub_bytes_per_second = 8 * kMiB;
+  // From the end of a scrub's pass to the start of the next one.
+  Duration scrub_interval = std::chrono::hours(7 * 24);
 };
 
 }  // namespace epochfs::raft

@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "base/serialization.h"
 #include "raft/batch_encoding.h"
+#include "storage/damage_registry.h"
 
 namespace epochfs::raft {
 namespace {
@@ -23,7 +24,9 @@ ReplicatedStore::ReplicatedStore(Runtime& runtime, RaftContext& context,
                                  storage::KeyValueStore& store)
     : context_(context), store_(store), writer_(runtime, store) {
   RaftLog& log = context.get_log();
-  const std::optional<LogPosition> position = load_store_record(store);
+  // A store whose position is unreadable is kept until a snapshot replaces it.
+  const std::optional<LogPosition> position =
+      store.read_value(kStoreRecordKey) ? load_store_record(store) : std::nullopt;
   if (context.get_options().has_retired_files &&
       (log.get_last_index() == 0 ||
        (!log.is_base_known() && !log.contains_position(position.value_or(LogPosition{}))))) {
@@ -93,6 +96,33 @@ std::optional<proto::WriteBatch> ReplicatedStore::read_batch(uint64_t after_inde
   return batch;
 }
 
+LogPosition ReplicatedStore::collect_logged_writes(LogPosition position, uint64_t last_index,
+                                                   uint64_t limit_bytes,
+                                                   const storage::KeyInterval& interval,
+                                                   WritesByKey& writes) {
+  const RaftLog& log = context_.get_log();
+  const uint64_t start_index = position.index;
+  for (uint64_t index = start_index + 1;
+       index <= last_index && log.get_range_bytes(start_index, position.index) < limit_bytes;
+       ++index) {
+    if (log.is_continued(index)) {
+      continue;
+    }
+    std::optional<proto::WriteBatch> batch = read_batch(position.index, index);
+    if (!batch) {
+      break;
+    }
+    for (proto::KeyValueWrite& write : *batch->mutable_writes()) {
+      if (interval.contains_key(write.key())) {
+        proto::KeyValueWrite& latest_write = writes[write.key()];
+        latest_write = std::move(write);
+      }
+    }
+    position = log.get_position(index);
+  }
+  return position;
+}
+
 void ReplicatedStore::apply_batch(proto::WriteBatch batch, LogPosition position, Task on_applied) {
   submitted_index_ = position.index;
   Task on_written =
@@ -102,6 +132,30 @@ void ReplicatedStore::apply_batch(proto::WriteBatch batch, LogPosition position,
       });
   writer_.add_write(
       {.batch = add_store_record(std::move(batch), position), .on_written = std::move(on_written)});
+}
+
+void ReplicatedStore::repair_interval(const storage::KeyInterval& interval,
+                                      proto::WriteBatch records, Task on_done) {
+  if (interval.contains_key(kStoreRecordKey)) {
+    records =
+        add_store_record(std::move(records), context_.get_log().get_position(submitted_index_));
+  }
+  writer_.add_write({.batch = std::move(records),
+                     .repaired_interval = interval,
+                     .on_written = std::move(on_done)});
+}
+
+void ReplicatedStore::write_local_record(std::string_view key, std::string value) {
+  StoreWriter::Write write;
+  proto::KeyValueWrite& record = *write.batch.add_writes();
+  record.set_key(std::string(key));
+  record.set_value(std::move(value));
+  writer_.add_write(std::move(write));
+}
+
+bool ReplicatedStore::can_create_snapshot() const {
+  return context_.has_usable_store() &&
+         !get_damage().get_intervals()->find_overlap(kStoreRecordKey, kFirstReplicatedKey);
 }
 
 ReplicatedStore::Snapshot ReplicatedStore::create_snapshot() {
@@ -115,6 +169,15 @@ void ReplicatedStore::begin_snapshot() {
   submitted_batches_.cancel_callbacks();
   context_.set_applied_position(std::nullopt);
   writer_.add_write({.erases_all = true, .batch = add_store_record({}, std::nullopt)});
+}
+
+void ReplicatedStore::apply_snapshot_chunk(const proto::RaftSnapshotChunk& chunk, Task on_applied) {
+  StoreWriter::Write write{.batch = chunk.batch(), .on_written = std::move(on_applied)};
+  if (chunk.has_damaged_interval()) {
+    PROBE("raft.snapshot_with_damage");
+    write.damaged_interval = storage::decode_key_interval(chunk.damaged_interval());
+  }
+  writer_.add_write(std::move(write));
 }
 
 void ReplicatedStore::finish_snapshot(LogPosition position, Task on_installed) {

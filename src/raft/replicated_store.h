@@ -1,19 +1,23 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "base/lifetime.h"
 #include "raft/raft_context.h"
+#include "raft/store_chunk.h"
 #include "raft/store_writer.h"
 #include "runtime/runtime.h"
 #include "storage/key_value_store.h"
 
 namespace epochfs::raft {
 
-// Keys below this one belong to the replica.
-inline constexpr std::string_view kFirstReplicatedKey = "\x01";
+using storage::kFirstReplicatedKey;
+
+using WritesByKey = std::map<std::string, proto::KeyValueWrite>;
 
 // A KeyValueStore together with the log position that it reflects. Each change records the position
 // in the same batch, so whatever survives a crash describes itself. Changes run in the background,
@@ -41,10 +45,25 @@ class ReplicatedStore {
   // Reassembles the batch in (after_index, end_index]. Halts the member if it is malformed.
   [[nodiscard]] std::optional<proto::WriteBatch> read_batch(uint64_t after_index,
                                                             uint64_t end_index);
+  // Adds the writes to `interval` of the batches after `position` to `writes`, up to `last_index`
+  // or for about `limit_bytes` of the log. Returns the position of the last of those batches.
+  [[nodiscard]] LogPosition collect_logged_writes(LogPosition position, uint64_t last_index,
+                                                  uint64_t limit_bytes,
+                                                  const storage::KeyInterval& interval,
+                                                  WritesByKey& writes);
   // `on_applied` does not run if begin_snapshot is called first.
   void apply_batch(proto::WriteBatch batch, LogPosition position, Task on_applied);
 
-  // Requires a usable store.
+  [[nodiscard]] const storage::KeyValueReader& get_reader() const { return store_; }
+  [[nodiscard]] storage::DamageRegistry& get_damage() const { return store_.get_damage(); }
+  // `records` are the replicated ones of `interval` as of the submitted index.
+  void repair_interval(const storage::KeyInterval& interval, proto::WriteBatch records,
+                       Task on_done);
+  // `key` is below kFirstReplicatedKey. A repair may erase the record.
+  void write_local_record(std::string_view key, std::string value);
+
+  // Whether the store is usable and its position is readable.
+  [[nodiscard]] bool can_create_snapshot() const;
   [[nodiscard]] Snapshot create_snapshot();
   // Runs `work`, which may read a snapshot, without blocking the runtime.
   void read_in_background(Task work, Task on_done) {
@@ -53,9 +72,7 @@ class ReplicatedStore {
   // The store is unusable from begin_snapshot until `on_installed` runs, also across a crash. The
   // log stays as it is until then, because it determines the member's votes.
   void begin_snapshot();
-  void apply_snapshot_chunk(proto::WriteBatch batch, Task on_applied) {
-    writer_.add_write({.batch = std::move(batch), .on_written = std::move(on_applied)});
-  }
+  void apply_snapshot_chunk(const proto::RaftSnapshotChunk& chunk, Task on_applied);
   void finish_snapshot(LogPosition position, Task on_installed);
 
   // Makes the applied batches durable without blocking the runtime.

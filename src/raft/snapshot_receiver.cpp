@@ -8,7 +8,10 @@ namespace epochfs::raft {
 namespace {
 
 bool is_valid_chunk(const proto::RaftSnapshotChunk& chunk, uint64_t term) {
+  const proto::KeyInterval& damage = chunk.damaged_interval();
   return chunk.position().term() <= term &&
+         (!chunk.has_damaged_interval() ||
+          (damage.begin() >= kFirstReplicatedKey && damage.begin() < damage.end())) &&
          std::ranges::all_of(chunk.batch().writes(), [](const proto::KeyValueWrite& write) {
            return write.key() >= kFirstReplicatedKey;
          });
@@ -35,7 +38,7 @@ void SnapshotReceiver::receive_chunk(ServerId leader_id, const proto::RaftSnapsh
       return;
     }
     state_ = State::kWriting;
-    store_.apply_snapshot_chunk(chunk.batch(), [this, leader_id] {
+    store_.apply_snapshot_chunk(chunk, [this, leader_id] {
       ++next_sequence_;
       finish_write(leader_id, State::kReceiving);
     });

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "storage/damage_registry.h"
 
 namespace epochfs::raft {
 namespace {
@@ -65,10 +66,10 @@ void SnapshotSender::receive_reply(Leadership& leadership, ServerId follower_id,
   if (reply.is_finished()) {
     follower->finish_snapshot(transfer.stream.get_position().index);
     transfers_.erase(found);
-  } else if (transfer.batch && reply.next_sequence() == transfer.sequence + 1) {
+  } else if (transfer.chunk && reply.next_sequence() == transfer.sequence + 1) {
     ++transfer.sequence;
     transfer.idle_ticks = 0;
-    transfer.batch.reset();
+    transfer.chunk.reset();
   }
 }
 
@@ -87,6 +88,11 @@ void SnapshotSender::update_transfer(ServerId follower_id, FollowerProgress& fol
     found = transfers_.end();
   }
   if (found == transfers_.end()) {
+    if (!store_.can_create_snapshot() ||
+        (store_.get_damage().has_damage() &&
+         (follower.has_own_store() || !follower.get_store_health()))) {
+      return;
+    }
     found = transfers_
                 .emplace(follower_id, Transfer{.transfer_id = ++transfer_count_,
                                                .stream = {context_, store_, on_ready_},
@@ -94,8 +100,16 @@ void SnapshotSender::update_transfer(ServerId follower_id, FollowerProgress& fol
                 .first;
   }
   Transfer& transfer = found->second;
-  if (!transfer.batch) {
+  if (!transfer.chunk) {
     if (!is_throttled(follower_id, transfer)) {
+      read_next_chunk(transfer);
+    }
+    // A follower of an older release would take a damaged interval for an empty one.
+    if (transfer.chunk && transfer.chunk->damaged_interval && !follower.get_store_health()) {
+      transfers_.erase(found);
+      return;
+    }
+    if (transfer.chunk) {
       send_chunk(follower_id, transfer);
     }
   } else if (transfer.elapsed_ticks >= kChunkTimeoutTicks &&
@@ -118,24 +132,25 @@ bool SnapshotSender::is_throttled(ServerId follower_id, const Transfer& transfer
              context_.get_options().learner_bytes_per_second;
 }
 
+void SnapshotSender::read_next_chunk(Transfer& transfer) {
+  const ReplicaOptions& options = context_.get_options();
+  const uint64_t large_bytes = is_log_long() ? options.window_bytes / kLargeChunksPerWindow : 0;
+  transfer.chunk = transfer.stream.read_chunk(std::max(options.fragment_bytes, large_bytes));
+  const uint64_t size_bytes = transfer.chunk ? transfer.chunk->batch.ByteSizeLong() : 0;
+  transfer.tick_bytes += size_bytes;
+  transfer.sent_bytes += size_bytes;
+}
+
 void SnapshotSender::send_chunk(ServerId follower_id, Transfer& transfer) {
-  if (!transfer.batch) {
-    const ReplicaOptions& options = context_.get_options();
-    const uint64_t large_bytes = is_log_long() ? options.window_bytes / kLargeChunksPerWindow : 0;
-    transfer.batch = transfer.stream.read_chunk(std::max(options.fragment_bytes, large_bytes));
-    if (!transfer.batch) {
-      return;
-    }
-    const uint64_t size_bytes = transfer.batch->ByteSizeLong();
-    transfer.tick_bytes += size_bytes;
-    transfer.sent_bytes += size_bytes;
-  }
   proto::RaftSnapshotChunk& chunk = *context_.add_message(follower_id).mutable_snapshot_chunk();
   chunk.set_transfer_id(transfer.transfer_id);
   chunk.set_sequence(transfer.sequence);
   *chunk.mutable_position() = encode_log_position(transfer.stream.get_position());
   *chunk.mutable_membership() = context_.get_committed_membership();
-  *chunk.mutable_batch() = *transfer.batch;
+  *chunk.mutable_batch() = transfer.chunk->batch;
+  if (const auto& interval = transfer.chunk->damaged_interval) {
+    *chunk.mutable_damaged_interval() = storage::encode_key_interval(*interval);
+  }
   transfer.elapsed_ticks = 0;
 }
 

@@ -14,6 +14,9 @@ namespace epochfs::raft {
 
 // Streams a leader's store to the followers that wait for a snapshot, one chunk at a time. A
 // transfer to a learner is throttled, because the group is complete without it.
+//
+// While the leader's store has damage, no transfer starts that would erase a follower's store.
+// Other transfers name the damaged intervals, which the follower then repairs like its own.
 class SnapshotSender {
  public:
   // `on_ready` runs when update_transfers may have a further chunk to send.
@@ -41,7 +44,7 @@ class SnapshotSender {
     uint64_t sent_bytes = 0;
     uint64_t tick_bytes = 0;  // Sent since the last tick.
     // Of the current chunk.
-    std::optional<proto::WriteBatch> batch;  // Absent until it is sent.
+    std::optional<StoreChunk> chunk;  // Absent until it is sent.
     uint64_t sequence = 0;
     uint64_t elapsed_ticks = 0;
   };
@@ -49,6 +52,7 @@ class SnapshotSender {
   void update_transfer(ServerId follower_id, FollowerProgress& follower);
   [[nodiscard]] bool is_log_long() const;
   [[nodiscard]] bool is_throttled(ServerId follower_id, const Transfer& transfer) const;
+  void read_next_chunk(Transfer& transfer);
   void send_chunk(ServerId follower_id, Transfer& transfer);
 
   RaftContext& context_;

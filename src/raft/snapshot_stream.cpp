@@ -6,36 +6,13 @@
 #include "base/probe.h"
 
 namespace epochfs::raft {
-namespace {
-
-constexpr uint64_t kWriteOverheadBytes = 16;
-
-uint64_t get_write_bytes(const proto::KeyValueWrite& write) {
-  return write.key().size() + write.value().size() + kWriteOverheadBytes;
-}
-
-proto::WriteBatch scan_snapshot(const storage::KeyValueReader& snapshot, std::string_view first_key,
-                                uint64_t limit_bytes) {
-  proto::WriteBatch batch;
-  uint64_t size_bytes = 0;
-  snapshot.scan_range(first_key, {}, [&](std::string_view key, std::string_view value) {
-    proto::KeyValueWrite& write = *batch.add_writes();
-    write.set_key(std::string(key));
-    write.set_value(std::string(value));
-    size_bytes += get_write_bytes(write);
-    return size_bytes < limit_bytes;
-  });
-  return batch;
-}
-
-}  // namespace
 
 SnapshotStream::SnapshotStream(RaftContext& context, ReplicatedStore& store, Task on_progress)
     : context_(context), store_(store), on_progress_(std::move(on_progress)) {
   position_ = take_snapshot();
 }
 
-std::optional<proto::WriteBatch> SnapshotStream::read_chunk(uint64_t limit_bytes) {
+std::optional<StoreChunk> SnapshotStream::read_chunk(uint64_t limit_bytes) {
   if (is_replaying()) {
     return replay_writes(limit_bytes);
   }
@@ -45,11 +22,11 @@ std::optional<proto::WriteBatch> SnapshotStream::read_chunk(uint64_t limit_bytes
   if (!scan_->is_finished) {
     return std::nullopt;
   }
-  proto::WriteBatch batch = std::move(std::exchange(scan_, nullptr)->batch);
-  if (batch.writes().empty()) {
-    return batch;
+  StoreChunk chunk = std::move(std::exchange(scan_, nullptr)->chunk);
+  if (chunk.batch.writes().empty() && !chunk.damaged_interval) {
+    return chunk;
   }
-  next_key_ = batch.writes().rbegin()->key() + '\0';
+  next_key_ = chunk.damaged_interval ? chunk.end_key : chunk.batch.writes().rbegin()->key() + '\0';
   const uint64_t lag_bytes =
       context_.get_log().get_range_bytes(position_.index, context_.get_applied_position().index);
   // Each snapshot yields at least one chunk, so the scan advances under any load.
@@ -58,7 +35,15 @@ std::optional<proto::WriteBatch> SnapshotStream::read_chunk(uint64_t limit_bytes
     take_snapshot();
   }
   start_scan(limit_bytes);
-  return batch;
+  return pad_empty_chunk(std::move(chunk));
+}
+
+// An empty batch would end the copy. Erasing a key that the copy lacks changes nothing.
+StoreChunk SnapshotStream::pad_empty_chunk(StoreChunk chunk) const {
+  if (chunk.batch.writes().empty()) {
+    chunk.batch.add_writes()->set_key(next_key_);
+  }
+  return chunk;
 }
 
 bool SnapshotStream::is_replaying() const {
@@ -72,38 +57,18 @@ LogPosition SnapshotStream::take_snapshot() {
   return snapshot.position;
 }
 
-void SnapshotStream::collect_logged_writes(uint64_t limit_bytes) {
-  const RaftLog& log = context_.get_log();
-  const uint64_t start_index = position_.index;
-  for (uint64_t index = start_index + 1;
-       index <= snapshot_index_ && log.get_range_bytes(start_index, position_.index) < limit_bytes;
-       ++index) {
-    if (log.is_continued(index)) {
-      continue;
-    }
-    std::optional<proto::WriteBatch> batch = store_.read_batch(position_.index, index);
-    if (!batch) {
-      return;
-    }
-    for (proto::KeyValueWrite& write : *batch->mutable_writes()) {
-      if (write.key() >= kFirstReplicatedKey && write.key() < next_key_) {
-        proto::KeyValueWrite& pending_write = pending_writes_[write.key()];
-        pending_write = std::move(write);
-      }
-    }
-    collected_bytes_ += log.get_range_bytes(position_.index, index);
-    position_ = log.get_position(index);
-  }
-}
-
-std::optional<proto::WriteBatch> SnapshotStream::replay_writes(uint64_t limit_bytes) {
+std::optional<StoreChunk> SnapshotStream::replay_writes(uint64_t limit_bytes) {
   const auto needs_writes = [&] {
     return collected_bytes_ < limit_bytes && position_.index < snapshot_index_ &&
            !context_.is_halted();
   };
   if (needs_writes()) {
-    collect_logged_writes(
-        std::min(limit_bytes - collected_bytes_, context_.get_options().fragment_bytes));
+    const uint64_t start_index = position_.index;
+    position_ = store_.collect_logged_writes(
+        position_, snapshot_index_,
+        std::min(limit_bytes - collected_bytes_, context_.get_options().fragment_bytes),
+        {std::string(kFirstReplicatedKey), next_key_}, pending_writes_);
+    collected_bytes_ += context_.get_log().get_range_bytes(start_index, position_.index);
   }
   if (needs_writes()) {
     on_progress_();
@@ -119,11 +84,7 @@ std::optional<proto::WriteBatch> SnapshotStream::replay_writes(uint64_t limit_by
   for (const auto& [key, write] : pending_writes_) {
     collected_bytes_ += get_write_bytes(write);
   }
-  // An empty batch would end the copy. Erasing a key that the copy lacks changes nothing.
-  if (batch.writes().empty()) {
-    batch.add_writes()->set_key(next_key_);
-  }
-  return batch;
+  return pad_empty_chunk({.batch = std::move(batch)});
 }
 
 // A scan that has not started holds no snapshot, because that must not outlive the store.
@@ -132,7 +93,7 @@ void SnapshotStream::start_scan(uint64_t limit_bytes) {
   store_.read_in_background(
       [scan = scan_, weak_snapshot = std::weak_ptr(snapshot_), key = next_key_, limit_bytes] {
         if (const auto snapshot = weak_snapshot.lock()) {
-          scan->batch = scan_snapshot(*snapshot, key, limit_bytes);
+          scan->chunk = read_store_chunk(*snapshot, {.begin = key}, limit_bytes);
         }
       },
       [scan = scan_, on_progress = on_progress_] {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -29,21 +28,21 @@ class SnapshotStream {
   // Returns about `limit_bytes` of writes, an empty batch once the copy is complete, or
   // std::nullopt until they are read. One call reads about ReplicaOptions::fragment_bytes of the
   // log, which must hold every entry after get_position().
-  [[nodiscard]] std::optional<proto::WriteBatch> read_chunk(uint64_t limit_bytes);
+  [[nodiscard]] std::optional<StoreChunk> read_chunk(uint64_t limit_bytes);
   // Once the copy is complete, the position of its contents. It never decreases.
   [[nodiscard]] LogPosition get_position() const { return position_; }
 
  private:
   struct Scan {
-    proto::WriteBatch batch;  // Written in the background until `is_finished`.
+    StoreChunk chunk;  // Written in the background until `is_finished`.
     bool is_finished = false;
   };
 
   [[nodiscard]] bool is_replaying() const;
   // Returns the position of the new snapshot.
   LogPosition take_snapshot();
-  void collect_logged_writes(uint64_t limit_bytes);
-  [[nodiscard]] std::optional<proto::WriteBatch> replay_writes(uint64_t limit_bytes);
+  [[nodiscard]] std::optional<StoreChunk> replay_writes(uint64_t limit_bytes);
+  [[nodiscard]] StoreChunk pad_empty_chunk(StoreChunk chunk) const;
   void start_scan(uint64_t limit_bytes);
 
   RaftContext& context_;
@@ -55,7 +54,7 @@ class SnapshotStream {
   // With `pending_writes_` applied, the copy holds the keys below `next_key_` as of `position_`.
   LogPosition position_;
   std::string next_key_{kFirstReplicatedKey};
-  std::map<std::string, proto::KeyValueWrite> pending_writes_;
+  WritesByKey pending_writes_;
   // The size of the writes that the previous chunk left pending, and of the log read since then.
   uint64_t collected_bytes_ = 0;
 };

@@ -3,7 +3,28 @@
 #include <mutex>
 #include <utility>
 
+#include "storage/damage_registry.h"
+
 namespace epochfs::raft {
+namespace {
+
+void perform_write(storage::KeyValueStore& store, StoreWriter::Write& write) {
+  // The batch is freed on this thread.
+  const proto::WriteBatch batch = std::move(write.batch);
+  if (write.erases_all) {
+    store.erase_all();
+  }
+  if (write.repaired_interval) {
+    store.repair_interval(*write.repaired_interval, batch);
+  } else {
+    store.apply_batch(batch);
+  }
+  if (write.damaged_interval) {
+    store.get_damage().add_interval(*write.damaged_interval);
+  }
+}
+
+}  // namespace
 
 StoreWriter::~StoreWriter() {
   const std::scoped_lock lock(gate_->mutex);
@@ -27,11 +48,7 @@ void StoreWriter::start_queued_writes() {
   use_store_in_background(
       [&store = store_, writes] {
         for (Write& write : *writes) {
-          if (write.erases_all) {
-            store.erase_all();
-          }
-          // The temporary frees the batch on this thread.
-          store.apply_batch(proto::WriteBatch(std::move(write.batch)));
+          perform_write(store, write);
         }
       },
       [this, writes] {

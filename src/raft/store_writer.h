@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <shared_mutex>
 #include <vector>
 
@@ -18,7 +19,10 @@ class StoreWriter {
   struct Write {
     bool erases_all = false;  // Before `batch` is applied.
     proto::WriteBatch batch;
-    Task on_written;  // May be null.
+    // If set, `batch` is the whole content of this interval.
+    std::optional<storage::KeyInterval> repaired_interval;
+    std::optional<storage::KeyInterval> damaged_interval;  // Recorded after `batch` is applied.
+    Task on_written;                                       // May be null.
   };
 
   StoreWriter(Runtime& runtime, storage::KeyValueStore& store) : runtime_(runtime), store_(store) {}

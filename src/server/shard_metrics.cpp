@@ -47,6 +47,17 @@ void add_space_metrics(const proto::ShardStatus& status, const MetricLabels& lab
   }
 }
 
+void add_store_metrics(const proto::StoreHealth& health, const MetricLabels& labels,
+                       MetricList& list) {
+  list.add_metric("store_damaged_intervals", "Key intervals of the replica that are damaged.",
+                  health.damaged_interval_count(), labels);
+  list.add_metric("store_scrubbed_bytes", "Data that the current or last scrub has verified.",
+                  health.scrubbed_bytes(), labels);
+  list.add_metric("store_scrub_finish_time_seconds",
+                  "Unix time of the end of the last scrub, or 0.",
+                  health.scrub_finish_time_ns() / 1'000'000'000, labels);
+}
+
 }  // namespace
 
 void add_shard_metrics(const ShardNode& node, ShardId shard_id, MetricList& list) {
@@ -54,6 +65,7 @@ void add_shard_metrics(const ShardNode& node, ShardId shard_id, MetricList& list
   const std::optional<proto::ShardStatus> status = node.get_leader_status();
   list.add_metric("shard_leader", "1 if this replica leads the shard, otherwise 0.",
                   status.has_value(), labels);
+  add_store_metrics(node.get_store_health(), labels, list);
   for (const ServerId server_id : node.get_awaited_server_ids()) {
     MetricLabels server_labels = labels;
     server_labels["server"] = std::to_string(server_id);

@@ -68,6 +68,7 @@ class ShardNode {
   virtual void begin_shutdown() = 0;
   virtual void set_placement_outdated(bool is_outdated) = 0;
   [[nodiscard]] virtual bool is_transferring_leadership() const = 0;
+  [[nodiscard]] virtual proto::StoreHealth get_store_health() const = 0;
   // Includes the waiters and sessions. Absent unless this replica leads.
   [[nodiscard]] virtual std::optional<proto::ShardStatus> get_leader_status() const = 0;
 };

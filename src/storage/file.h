@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -15,6 +16,10 @@ namespace epochfs::storage {
 inline constexpr std::errc kDamageErrorCode = std::errc::bad_message;
 
 inline bool is_disk_full(const Error& error) { return error.code == std::errc::no_space_on_device; }
+
+// Repeats `call` after `on_disk_full` while it fails for lack of space. That may be null.
+[[nodiscard]] Result<void> retry_while_disk_is_full(const std::function<void()>& on_disk_full,
+                                                    const std::function<Result<void>()>& call);
 
 // An open file or directory. Errors name its path.
 class File {
@@ -61,6 +66,9 @@ class File {
 // Syncs only the parent of `destination`.
 [[nodiscard]] Result<void> rename_durably(const std::filesystem::path& source,
                                           const std::filesystem::path& destination);
+// Atomically exchanges two names that have the same parent.
+[[nodiscard]] Result<void> exchange_durably(const std::filesystem::path& first_path,
+                                            const std::filesystem::path& second_path);
 // Removes a file or a tree, if it exists.
 [[nodiscard]] Result<void> remove_durably(const std::filesystem::path& path);
 // Creates the missing components of the absolute `path` with mode 0700.

@@ -29,16 +29,6 @@ const std::string* find_payload(const RecordGroup& group, Position position) {
   return record != group.records.end() && record->position == position ? &record->payload : nullptr;
 }
 
-// Each call of SegmentWriter rewrites all its bytes, so it may be repeated.
-template <typename Call>
-Result<void> retry_while_disk_is_full(const FileAppendLogOptions& options, Call call) {
-  Result<void> result = call();
-  for (; !result && is_disk_full(result.error()) && options.on_disk_full; result = call()) {
-    options.on_disk_full();
-  }
-  return result;
-}
-
 // Buffers records, and runs one job at a time. A job writes and syncs the buffered records, and
 // removes at most one trimmed segment, so that a large trim delays no sync for long.
 class FileAppendLog final : public AppendLog {
@@ -148,14 +138,15 @@ class FileAppendLog final : public AppendLog {
   void start_job() {
     running_job_ = std::make_shared<const Job>(take_job());
     const bool has_records = !running_job_->group.records.empty();
+    // Each call of SegmentWriter rewrites all its bytes, so it may be repeated.
     Task work = [writer = writer_, options = options_, job = running_job_, has_records] {
       if (job->removed_segment) {
         get_or_abort(retry_while_disk_is_full(
-            options, [&] { return writer->remove_segment(*job->removed_segment); }));
+            options.on_disk_full, [&] { return writer->remove_segment(*job->removed_segment); }));
       }
       if (has_records) {
-        get_or_abort(
-            retry_while_disk_is_full(options, [&] { return writer->write_group(job->group); }));
+        get_or_abort(retry_while_disk_is_full(options.on_disk_full,
+                                              [&] { return writer->write_group(job->group); }));
       }
     };
     Task on_done = lifetime_.guard_callback(
@@ -233,8 +224,9 @@ Result<std::unique_ptr<AppendLog>> open_file_append_log(Runtime& runtime,
   ASSIGN_OR_RETURN(VerifiedLog log, verify_log(directory));
   auto writer =
       std::make_shared<SegmentWriter>(directory, 2 * options.segment_bytes, options.is_sync_inline);
-  RETURN_IF_ERROR(retry_while_disk_is_full(
-      options, [&] { return writer->resume_segment(log.segments.back(), log.end_position); }));
+  RETURN_IF_ERROR(retry_while_disk_is_full(options.on_disk_full, [&] {
+    return writer->resume_segment(log.segments.back(), log.end_position);
+  }));
   return std::make_unique<FileAppendLog>(runtime, directory, std::move(options), std::move(writer),
                                          std::move(log));
 }

@@ -40,8 +40,10 @@ rocksdb::CompactRangeOptions make_compaction_options(std::atomic<bool>& is_cance
 
 }  // namespace
 
-GarbageCollector::GarbageCollector(rocksdb::DB& database)
-    : database_(database), compaction_bytes_(database.GetOptions().max_compaction_bytes) {
+GarbageCollector::GarbageCollector(rocksdb::DB& database, std::function<bool()> may_move_blobs)
+    : database_(database),
+      may_move_blobs_(std::move(may_move_blobs)),
+      compaction_bytes_(database.GetOptions().max_compaction_bytes) {
   // The first read of an unreadable table reports its error.
   if (rocksdb::TablePropertiesCollection tables; database.GetPropertiesOfAllTables(&tables).ok()) {
     for (const auto& [name, table] : tables) {
@@ -50,16 +52,21 @@ GarbageCollector::GarbageCollector(rocksdb::DB& database)
   }
 }
 
-rocksdb::Status GarbageCollector::collect_garbage(const CollectionLimits& limits,
-                                                  bool has_range_tombstones) {
+rocksdb::Status GarbageCollector::drop_overwritten_records(const CollectionLimits& limits) {
+  const std::scoped_lock lock(collection_mutex_);
+  return has_snapshot() || !can_collect_garbage(limits.temporary_bytes)
+             ? rocksdb::Status::Incomplete()
+             : compact_all_tables(limits, 0);
+}
+
+rocksdb::Status GarbageCollector::collect_garbage(const CollectionLimits& limits) {
   const std::scoped_lock lock(collection_mutex_);
   const bool is_idle = written_bytes_.exchange(0) <= kMaxIdleWrittenBytes;
   if (has_snapshot() || !can_collect_garbage(limits.temporary_bytes)) {
     return rocksdb::Status::OK();
   }
   has_collected_with_snapshot_ = false;
-  rocksdb::Status status =
-      has_range_tombstones ? compact_all_tables(limits, 0) : apply_tombstones(limits);
+  rocksdb::Status status = apply_tombstones(limits);
   if (status.ok()) {
     status = split_oversized_table(limits);
   }
@@ -166,7 +173,7 @@ rocksdb::Status GarbageCollector::rewrite_oldest_blob_files(const CollectionLimi
     live_bytes += file_bytes;
     ++file_count;
   }
-  if (file_count == 0) {
+  if (file_count == 0 || !may_move_blobs_()) {
     return rocksdb::Status::OK();
   }
   PROBE("storage.blob_files_rewritten");

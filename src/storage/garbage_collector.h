@@ -20,17 +20,18 @@ class GarbageCollector {
   // Blob garbage is collected only above this share of the blob files, unless space is scarce.
   static constexpr double kMaxBlobGarbageRatio = 0.25;
 
-  explicit GarbageCollector(rocksdb::DB& database);
+  // While `may_move_blobs` returns false, only blob files without a live value are freed.
+  GarbageCollector(rocksdb::DB& database, std::function<bool()> may_move_blobs);
 
   // Thread-safe.
   void record_writes(uint64_t size_bytes, uint64_t deletion_count) {
     written_bytes_ += size_bytes;
     deletion_count_ += deletion_count;
   }
-  // These implement the methods of DiskStore. Range tombstones slow scans down, so they are applied
-  // whatever the gain.
-  [[nodiscard]] rocksdb::Status collect_garbage(const CollectionLimits& limits,
-                                                bool has_range_tombstones);
+  // Compacts all tables. Returns Incomplete if a snapshot or the limits prevent that.
+  [[nodiscard]] rocksdb::Status drop_overwritten_records(const CollectionLimits& limits);
+  // These implement the methods of DiskStore.
+  [[nodiscard]] rocksdb::Status collect_garbage(const CollectionLimits& limits);
   [[nodiscard]] bool is_garbage_retained() const;
   // Frees space until `check_space_shortage` returns false or little garbage is left. A snapshot
   // retains only the values that it can read. Thread-safe.
@@ -60,6 +61,7 @@ class GarbageCollector {
   [[nodiscard]] uint64_t get_property(const std::string& name) const;
 
   rocksdb::DB& database_;
+  const std::function<bool()> may_move_blobs_;
   std::mutex collection_mutex_;      // Two collections would need twice the temporary space.
   const uint64_t compaction_bytes_;  // See RocksDbStoreOptions.
   std::atomic<uint64_t> written_bytes_ = 0;  // Since the previous collection.

@@ -35,6 +35,19 @@ class PagedRecordStore final : public RecordStore {
     return record->inline_value ? std::string(*record->inline_value) : read_external_value(key);
   }
 
+  // Only damage of an external value is an error. A damaged page is handled as in get_value.
+  [[nodiscard]] Result<std::optional<std::string>> read_value(std::string_view key) const override {
+    const RecordPage& records = cache_.get_page(key).records;
+    const auto record = records.match_record(records.find_offset(key), key);
+    if (!record || record->inline_value || external_values_.contains(key)) {
+      return get_value(key);
+    }
+    ASSIGN_OR_RETURN(const std::optional<std::string> value,
+                     store_.read_value(get_external_value_key(key)));
+    CHECK(value.has_value(), "the external value of key={:?} is missing", key);
+    return decompress_value(*value);
+  }
+
   void scan_range(std::string_view begin, std::string_view end,
                   const KeyValueVisitor& visitor) const override {
     scan_pages(begin, end, [&](const auto& record) {

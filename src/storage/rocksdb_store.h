@@ -15,8 +15,10 @@ namespace epochfs::storage {
 struct RocksDbStoreOptions {
   // Bounds the block cache and the write buffers together.
   uint64_t memory_bytes = 128 * kMiB;
-  // Runs on any thread that finds damaged data, before the store terminates the process.
+  // Runs on any thread that damaged data keeps from continuing, before the process terminates.
   std::function<void()> on_damage = [] {};
+  // Moves the directory of a damaged database that erase_all has replaced. Null deletes it.
+  std::function<Result<void>(const std::filesystem::path&)> retire_files;
   std::function<void()> on_disk_full;  // See StorageDirectoryOptions.
   // Garbage is freed one whole blob file at a time.
   uint64_t blob_file_bytes = 64 * kMiB;
@@ -44,9 +46,14 @@ class DiskStore : public KeyValueStore {
   virtual void collect_garbage(const CollectionLimits& limits) = 0;
   // Whether a snapshot keeps collect_garbage from freeing much space. Thread-safe.
   [[nodiscard]] virtual bool is_garbage_retained() const = 0;
-  // Whether apply_batch was called since the store was opened. Thread-safe.
+  // Whether a replicated key was written since the store was opened. Thread-safe.
   [[nodiscard]] virtual bool has_applied_batch() const = 0;
 };
+
+// The file that records the damage of the store in `directory`.
+inline std::filesystem::path get_damage_path(const std::filesystem::path& directory) {
+  return directory.parent_path() / "DAMAGED";
+}
 
 // Creates an empty store in `directory`, which does not exist.
 [[nodiscard]] Result<void> create_rocksdb_store(const std::filesystem::path& directory);

@@ -26,7 +26,6 @@ constexpr std::string_view kCurrentName = "current";
 constexpr std::string_view kNewName = "new";
 // In each of these subdirectories.
 constexpr std::string_view kFormatName = "FORMAT";
-constexpr std::string_view kDamageFlagName = "DAMAGED";
 constexpr std::string_view kLogName = "log";
 constexpr std::string_view kStoreName = "store";
 
@@ -107,7 +106,7 @@ class LockedDirectory final : public StorageDirectory {
     if (const Result<void> result = open_store(); is_damaged(result)) {
       RETURN_IF_ERROR(
           replace_files(current_path_ / kStoreName, result.error(), create_rocksdb_store));
-      RETURN_IF_ERROR(remove_durably(current_path_ / kDamageFlagName));
+      RETURN_IF_ERROR(remove_durably(get_damage_path(current_path_ / kStoreName)));
       RETURN_IF_ERROR(open_store());
     } else {
       RETURN_IF_ERROR(result);
@@ -147,23 +146,14 @@ class LockedDirectory final : public StorageDirectory {
     if (!options_.has_store) {
       return {};
     }
-    const Path flag_path = current_path_ / kDamageFlagName;
-    ASSIGN_OR_RETURN(const bool is_flagged, check_existence(flag_path));
-    if (is_flagged) {
-      return make_error(kDamageErrorCode, "an earlier process found damaged data");
-    }
-    const auto flag_damage = [flag_path, on_damage = options_.on_damage] {
-      if (const Result<void> result = write_file_durably(flag_path, ""); !result) {
-        spdlog::error("cannot flag damaged storage: {}", result.error().message);
-      } else if (on_damage) {
-        spdlog::error("found damaged data in path={:?}", flag_path.parent_path().string());
-        on_damage();
-      }
+    const auto retire_store = [this](const Path& path) {
+      return retire_files(path, {kDamageErrorCode, "a copy of the leader's store replaces it"});
     };
     ASSIGN_OR_RETURN(store_,
                      open_rocksdb_store(current_path_ / kStoreName,
                                         {.memory_bytes = options_.store_memory_bytes,
-                                         .on_damage = flag_damage,
+                                         .on_damage = options_.on_damage,
+                                         .retire_files = retire_store,
                                          .on_disk_full = options_.on_disk_full,
                                          .blob_file_bytes = 4 * options_.segment_bytes,
                                          .compaction_bytes = options_.compaction_bytes,
@@ -196,13 +186,21 @@ class LockedDirectory final : public StorageDirectory {
     Path retired_path;
     int index = 0;
     for (bool is_used = true; is_used; ++index) {
-      retired_path = damaged_path / fmt::format("{}-{}", path.filename().string(), index);
+      retired_path = damaged_path / fmt::format("{}-{}", path.stem().string(), index);
       ASSIGN_OR_RETURN(is_used, check_existence(retired_path));
     }
     spdlog::error("storage is damaged; path={:?} moves to path={:?}: {}", path.string(),
                   retired_path.string(), damage.message);
     ASSIGN_OR_RETURN(const bool exists, check_existence(path));
-    return exists ? rename_durably(path, retired_path) : Result<void>();
+    if (!exists) {
+      return {};
+    }
+    // Only this record tells which keys of a store are wrong.
+    if (const Result<std::string> record = read_file(get_damage_path(path));
+        record && path.stem() == kStoreName) {
+      RETURN_IF_ERROR(write_file_durably(path / get_damage_path(path).filename(), *record));
+    }
+    return rename_durably(path, retired_path);
   }
 
   Runtime& runtime_;

@@ -35,9 +35,9 @@ struct StorageDirectoryOptions {
   // Runs on any thread whose write fails for lack of space. The write is repeated when it returns.
   // If it is null, such a failure terminates the process.
   std::function<void()> on_disk_full;
-  // Runs on any thread that finds the log or the store damaged, once the next open is certain to
-  // retire them. The process terminates if it returns.
-  std::function<void()> on_damage;
+  // Runs on any thread that damage keeps from continuing, once the next open is certain to find
+  // that damage. The process terminates if it returns.
+  std::function<void()> on_damage = [] {};
 };
 
 // The files of one replica or edge, locked against other processes until destruction.

@@ -108,27 +108,6 @@ def test_server_with_an_extended_cluster_file_gets_no_replica(start_cluster):
     assert (added["state"], added["replica_count"]) == ("down", 0)
 
 
-def test_replica_with_a_corrupt_table_block_is_rebuilt_without_an_operator(start_cluster):
-    cluster = start_cluster(servers=3, shards=1, edges=0, rtt="2ms")
-    for index in range(200):
-        (cluster.mounts[0] / str(index)).write_bytes(Random(index).randbytes(900))
-    cluster.down()
-    shard_directory = cluster.directory / "data" / "server-2" / "shard-0"
-    table = max(shard_directory.glob("current/store/*.sst"), key=lambda path: path.stat().st_size)
-    with table.open("r+b") as file:
-        file.seek(table.stat().st_size // 2)
-        file.write(b"corruption")
-    cluster.up()
-    pid = cluster.get_pid("server-2")
-    assert not (shard_directory / "damaged").exists()
-
-    run_epochfs("fsck", cluster.mounts[0], check=False)
-    wait_until((shard_directory / "damaged").exists)
-    wait_until(lambda: "not compared" not in str(run_epochfs("fsck", cluster.mounts[0])))
-    assert "server-2" in cluster.list_running_nodes()
-    assert cluster.get_pid("server-2") == pid
-
-
 def test_leader_that_reads_a_corrupt_log_record_is_rebuilt_without_an_operator(start_cluster):
     cluster = start_cluster(servers=3, shards=1, edges=0, rtt="2ms", **{"rebuild-delay": "6s"})
     get_membership(cluster, "--wait", "1min")

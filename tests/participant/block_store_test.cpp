@@ -16,10 +16,11 @@ using Blocks = std::map<uint64_t, std::string>;  // By block index.
 
 Blocks read_blocks(const ShardBlockStore& store, InodeId inode_id, const BlockRun& run) {
   Blocks blocks;
-  store.visit_blocks(inode_id, run.begin, run.end, [&](uint64_t index, std::string_view data) {
-    blocks.emplace(index, data);
-    return true;
-  });
+  EXPECT_TRUE(
+      store.visit_blocks(inode_id, run.begin, run.end, [&](uint64_t index, std::string_view data) {
+        blocks.emplace(index, data);
+        return true;
+      }));
   return blocks;
 }
 

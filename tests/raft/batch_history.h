@@ -42,13 +42,6 @@ class CheckedStore final : public storage::KeyValueStore {
   CheckedStore(storage::KeyValueStore& store, BatchHistory& history)
       : store_(store), history_(history) {}
 
-  [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override {
-    return store_.get_value(key);
-  }
-  void scan_range(std::string_view begin, std::string_view end,
-                  const storage::KeyValueVisitor& visitor) const override {
-    store_.scan_range(begin, end, visitor);
-  }
   void apply_batch(const proto::WriteBatch& batch) override {
     history_.check_batch(store_, batch);
     store_.apply_batch(batch);
@@ -58,8 +51,15 @@ class CheckedStore final : public storage::KeyValueStore {
     return store_.create_snapshot();
   }
   void erase_all() override { store_.erase_all(); }
+  [[nodiscard]] storage::DamageRegistry& get_damage() override { return store_.get_damage(); }
+  void repair_interval(const storage::KeyInterval& interval,
+                       const proto::WriteBatch& records) override {
+    store_.repair_interval(interval, records);
+  }
 
  private:
+  [[nodiscard]] const storage::KeyValueReader& get_reader() const override { return store_; }
+
   storage::KeyValueStore& store_;
   BatchHistory& history_;
 };

@@ -98,6 +98,9 @@ class ReplicaGroup {
   [[nodiscard]] size_t get_leader_term_count() const { return leader_ids_by_term_.size(); }
   [[nodiscard]] uint64_t get_batch_number(ServerId member_id) const;
   [[nodiscard]] Replica& get_replica(ServerId member_id);
+  [[nodiscard]] MemoryKeyValueStore& get_store(ServerId member_id) {
+    return members_[member_id].running->store;
+  }
   [[nodiscard]] SimulatedProcess& get_process(ServerId member_id);
   [[nodiscard]] const BatchHistory& get_history() const { return history_; }
   [[nodiscard]] SimulatedWorld& get_world() { return world_; }

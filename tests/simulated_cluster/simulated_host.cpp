@@ -169,10 +169,16 @@ SimulatedProcess& SimulatedHost::get_process(uint32_t service_id) {
 HostedService& SimulatedHost::open_service(uint32_t service_id) {
   ServiceDisk& disk = disk_.services[service_id];
   SimulatedProcess& process = get_process(service_id);
-  return services_[service_id] = {
-             std::make_unique<MemoryAppendLog>(process, disk.log, log_options_,
-                                               &process.get_work_meter()),
-             std::make_unique<MemoryKeyValueStore>(disk.store, &process.get_work_meter())};
+  const auto restart_process = [this] {
+    throw TaskAbort([this] {
+      crash_host();
+      restart_host();
+    });
+  };
+  return services_[service_id] = {std::make_unique<MemoryAppendLog>(process, disk.log, log_options_,
+                                                                    &process.get_work_meter()),
+                                  std::make_unique<MemoryKeyValueStore>(
+                                      disk.store, &process.get_work_meter(), restart_process)};
 }
 
 }  // namespace epochfs

@@ -41,7 +41,8 @@ constexpr std::array kFaultNames = {"crash",
                                     "stale_majority",
                                     "isolated_failover",
                                     "interrupted_recovery",
-                                    "setting_change"};
+                                    "setting_change",
+                                    "latent_damage"};
 
 }  // namespace
 
@@ -194,6 +195,8 @@ void FaultInjector::inject_fault(const std::string& address) {
     case FaultKind::kCrash:
       return crash_node(address, random_.draw_chance(50) ? CrashKind::kKill : CrashKind::kPowerLoss,
                         duration);
+    case FaultKind::kLatentDamage:
+      return damage_stores();
     case FaultKind::kPause:
       return pause_node(address, duration);
     case FaultKind::kIsolation:

@@ -12,6 +12,7 @@
 #include "simulation/loss_declarer.h"
 #include "simulation/message_faults.h"
 #include "simulation/scenario.h"
+#include "simulation/store_damager.h"
 #include "simulation/workload_client.h"
 
 namespace epochfs {
@@ -37,6 +38,7 @@ class FaultInjector {
   // When stop_faults is due. A long outage postpones it beyond the scenario's duration.
   [[nodiscard]] Duration get_end_time() const { return end_time_; }
   [[nodiscard]] bool has_lost_servers() const { return !lost_addresses_.empty(); }
+  [[nodiscard]] const StoreDamager& get_store_damager() const { return store_damager_; }
   // Faults that leave no time for a recovery between them count as one outage.
   [[nodiscard]] Duration get_longest_outage() const { return longest_outage_; }
 
@@ -56,6 +58,7 @@ class FaultInjector {
   void pause_node(const std::string& address, Duration duration);
   void lose_disk(const std::string& address, Duration duration);
   void lose_server();
+  void damage_stores();
   void shut_down_client(const std::string& address, Duration duration);
   void cut_network(Task apply_cut, Duration duration);
   void cut_site_power(uint32_t site_index, Duration duration);
@@ -91,6 +94,7 @@ class FaultInjector {
   std::map<std::string, SimulatedHost*> hosts_;
   // The hosts that may lose their disks, with the latest backup of each.
   std::map<std::string, SimulatedHost::Disk> backups_;
+  StoreDamager store_damager_{cluster_};
   std::set<std::string> lost_addresses_;
   std::multiset<proto::Message::BodyCase> triggers_;
   std::map<uint64_t, Task> active_cuts_;

@@ -66,6 +66,25 @@ void FaultInjector::lose_disk(const std::string& address, Duration duration) {
   hosts_.at(address)->replace_disk(is_wiped ? SimulatedHost::Disk() : backups_.at(address));
 }
 
+// Where disks are lost too, only the minority that may lose its disks gets damage.
+void FaultInjector::damage_stores() {
+  const bool loses_disks = std::ranges::any_of(scenario_.faults, [](FaultKind kind) {
+    return kind == FaultKind::kDiskLoss || kind == FaultKind::kServerLoss ||
+           kind == FaultKind::kStaleMajority;
+  });
+  if (std::min(scenario_.cluster.server_count, scenario_.cluster.replica_count) < 3) {
+    return;
+  }
+  // A leader restarts whenever it needs a damaged key, which may be during another fault.
+  record_outage(scenario_.cluster.lease_duration);
+  const auto shard_id = static_cast<ShardId>(random_.draw_below(scenario_.cluster.shard_count));
+  for (const auto& [address, host] : hosts_) {
+    if (is_server(address) && (!loses_disks || backups_.contains(address))) {
+      store_damager_.damage_store(*host, shard_id);
+    }
+  }
+}
+
 void FaultInjector::lose_server() {
   if (backups_.empty()) {
     return;

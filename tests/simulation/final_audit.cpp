@@ -95,13 +95,14 @@ class TreeWalk {
   std::vector<FileSystemCall> removals_;  // Children first.
 };
 
-std::map<std::string, std::string> read_replicated_records(const storage::KeyValueReader& store) {
+std::map<std::string, std::string> read_replicated_records(const MemoryKeyValueStore& store) {
   std::map<std::string, std::string> records;
   // Keys that start with byte 0 belong to the individual replica.
-  store.scan_range("\x01", "", [&](std::string_view key, std::string_view value) {
-    records.emplace(key, value);
-    return true;
-  });
+  for (const auto& [key, value] : store.get_records()) {
+    if (key >= storage::kFirstReplicatedKey) {
+      records.emplace(key, *value);
+    }
+  }
   return records;
 }
 

@@ -76,6 +76,7 @@ std::vector<FaultKind> draw_faults(SeededRandom& random) {
     return {};
   }
   return draw_mix<FaultKind>(random, {{kCrash, 5},
+                                      {kLatentDamage, 3},
                                       {kPause, 2},
                                       {kIsolation, 3},
                                       {kOneWayCut, 1},
@@ -127,6 +128,7 @@ SimulatedClusterOptions draw_cluster_options(SeededRandom& random) {
   options.edge_options.log_slack_bytes = draw_one_of(random, {kKiB, kMiB});
   options.edge_options.recover_reply_bytes = draw_one_of(random, {kKiB, kMiB});
   raft::ReplicaOptions& replica = options.replica_options;
+  replica.scrub_interval = std::chrono::seconds(20);
   replica.fragment_bytes = draw_one_of(random, {2 * kKiB, kMiB});
   replica.window_bytes = 16 * replica.fragment_bytes;
   replica.entry_cache_bytes = draw_one_of(random, {4 * kKiB, 32 * kMiB});

@@ -50,6 +50,7 @@ enum class FaultKind : uint8_t {
   kIsolatedFailover,     // A client is isolated just as its coordinator crashes.
   kInterruptedRecovery,  // A site is cut off during the recovery of a session.
   kSettingChange,        // Servers restart with other settings in their cluster files.
+  kLatentDamage,         // Several replicas of a shard lose different keys.
 };
 
 // The workload uses the user ids and the group ids below this.

@@ -183,7 +183,13 @@ class Simulation {
     if (scenario_.credential || !client.is_running() || client.get_process().is_paused()) {
       return;
     }
-    client.get_client().check_file_system([this](const Result<client::CheckReport>& report) {
+    client.get_client().check_file_system([this](Result<client::CheckReport> report) {
+      if (report && injector_.get_store_damager().has_damaged_stores()) {
+        std::erase_if(report->defects, [](const std::string& defect) {
+          return defect.find(" is damaged in ") != std::string::npos ||
+                 defect.starts_with("cannot check");
+        });
+      }
       if (report) {
         PROBE("simulation.concurrent_fsck");
         monitor_.record_result(check_no_defects(*report));
@@ -214,6 +220,9 @@ class Simulation {
 
   Result<void> audit_cluster() {
     TRACE_SIMULATION(spdlog::level::debug, world_, "the audit starts");
+    RETURN_IF_ERROR(poll_until_success(cluster_, liveness_timeout_, [this] {
+      return injector_.get_store_damager().check_repairs();
+    }));
     // The timeout of expect_epochs_on_edges applies to these clients too.
     const TestClientOptions options{.client = {.epoch_duration = scenario_.client.epoch_duration}};
     RecordingClient& auditor =

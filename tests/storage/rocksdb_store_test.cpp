@@ -55,12 +55,14 @@ TEST_F(RocksDbStoreTest, FlushedBatchesSurviveACrash) {
 TEST_F(RocksDbStoreTest, SnapshotIgnoresLaterChanges) {
   store->apply_batch(make_batch({{"a", "old"}}));
   const std::shared_ptr<const KeyValueReader> snapshot = store->create_snapshot();
-  store->erase_all();
-  store->apply_batch(make_batch({{"b", "new"}}));
+  store->apply_batch(make_batch({{"a", std::nullopt}, {"b", "new"}}));
   store->flush_batches();
 
   EXPECT_EQ(snapshot->get_value("a"), "old");
   EXPECT_EQ(read_range(*snapshot), (RecordMap{{"a", "old"}}));
+
+  store->erase_all();
+  EXPECT_FALSE(snapshot->read_value("a"));
 }
 
 TEST_F(RocksDbStoreTest, EraseAllRemovesEveryEarlierKey) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <xxhash.h>
 
+#include "storage/damage_registry.h"
 #include "storage/file.h"
 #include "storage_fixture.h"
 
@@ -93,12 +94,37 @@ TEST_F(StorageDirectoryTest, InterruptedCreationIsRepeated) {
   EXPECT_THAT(read_range(get_or_abort(open_directory())->get_store()), IsEmpty());
 }
 
-TEST_F(StorageDirectoryTest, DamageFoundByAReadEmptiesTheStoreAtTheNextOpen) {
+TEST_F(StorageDirectoryTest, DamagedValueStaysUnreadableUntilItsRepair) {
   const std::filesystem::path blob_path = find_file(".blob");
   flip_bit(blob_path, std::filesystem::file_size(blob_path) / 2);
 
   std::unique_ptr<StorageDirectory> directory = get_or_abort(open_directory());
-  EXPECT_DEATH((void)directory->get_store().get_value("block"), "Corruption");
+  EXPECT_DEATH((void)directory->get_store().get_value("block"), "");
+  directory.reset();
+
+  directory = get_or_abort(open_directory());
+  DiskStore& store = directory->get_store();
+  EXPECT_TRUE(store.get_damage().lacks_required_key());
+  EXPECT_EQ(store.read_value("block").error().code, kRepairPendingErrorCode);
+  EXPECT_EQ(store.get_value("key"), "value");
+  store.repair_interval(make_single_key_interval("block"), make_batch({{"block", block}}));
+  EXPECT_FALSE(directory->has_retired_files());
+  directory.reset();
+  expect_original_content();
+}
+
+TEST_F(StorageDirectoryTest, DamagedDamageRecordMakesEveryKeyUnreadable) {
+  get_or_abort(open_directory())->get_store().get_damage().add_interval({"a", "b"});
+  flip_bit(find_file("DAMAGED"), 12);
+
+  EXPECT_FALSE(get_or_abort(open_directory())->get_store().read_value("key"));
+}
+
+TEST_F(StorageDirectoryTest, ErasureKeepsTheFilesOfADamagedStore) {
+  std::unique_ptr<StorageDirectory> directory = get_or_abort(open_directory());
+  directory->get_store().get_damage().require_replacement();
+  directory->get_store().erase_all();
+  EXPECT_FALSE(directory->get_store().get_damage().has_damage());
   directory.reset();
   expect_empty_with_old_files_kept(".blob");
 }

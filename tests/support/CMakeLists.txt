@@ -1,1 +1,1 @@
-epochfs_add_library(test_support epochfs_runtime CLI11::CLI11)
+epochfs_add_library(test_support epochfs_storage CLI11::CLI11)

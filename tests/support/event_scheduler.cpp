@@ -113,7 +113,14 @@ void TaskGroup::run_task(uint64_t task_id) {
   task_work_ = {};
   thread_allocations = {};
   is_running_task_ = true;
-  node.mapped()();
+  try {
+    node.mapped()();
+  } catch (const TaskAbort& abort) {
+    is_running_task_ = false;
+    node = {};
+    abort.on_aborted();
+    return;
+  }
   is_running_task_ = false;
   if (scheduler_.task_observer_) {
     scheduler_.task_observer_(*this, task_work_);

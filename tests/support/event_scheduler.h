@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <exception>
 #include <functional>
 #include <map>
 #include <queue>
@@ -59,6 +60,14 @@ class EventScheduler {
   uint64_t trace_hash_ = 0;
   WorkCosts work_costs_;
   TaskObserver task_observer_;
+};
+
+// Thrown to end the running task where a real process would end. `on_aborted` must crash the
+// process.
+struct TaskAbort : std::exception {
+  explicit TaskAbort(Task task) : on_aborted(std::move(task)) {}
+
+  Task on_aborted;
 };
 
 // The tasks of one simulated thread. A task runs at a single instant of true time, but the work

@@ -1,52 +1,85 @@
 #include "support/memory_key_value_store.h"
 
+#include <algorithm>
 #include <random>
 #include <utility>
 
+#include "storage/store_repair.h"
 #include "support/allocation_counter.h"
 
 namespace epochfs {
-namespace {
 
-std::optional<std::string> find_value(const MemoryRecords& records, std::string_view key,
-                                      WorkMeter* meter) {
-  const auto record = records.find(key);
-  charge_work(
-      meter, {.read_count = 1, .size_bytes = record == records.end() ? 0 : record->second->size()});
-  return record == records.end() ? std::nullopt : std::optional(*record->second);
-}
-
-void scan_records(const MemoryRecords& records, std::string_view begin, std::string_view end,
-                  const storage::KeyValueVisitor& visitor, WorkMeter* meter) {
-  charge_work(meter, {.read_count = 1});
-  for (auto record = records.lower_bound(begin);
-       record != records.end() && (end.empty() || record->first < end); ++record) {
-    charge_work(meter, {.scanned_count = 1, .size_bytes = record->second->size()});
-    if (!visitor(record->first, *record->second)) {
-      return;
-    }
-  }
-}
-
-class MemorySnapshot final : public storage::KeyValueReader {
+class MemoryKeyValueStore::Reader final : public storage::RawReader {
  public:
-  MemorySnapshot(MemoryRecords records, WorkMeter* meter)
-      : records_(std::move(records)), meter_(meter) {}
+  Reader(MemoryKeyValueStore& store, std::shared_ptr<const MemoryRecords> records)
+      : store_(store), records_(std::move(records)) {}
 
-  [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override {
-    return find_value(records_, key, meter_);
+  [[nodiscard]] Result<std::optional<std::string>> read_value(std::string_view key) const override {
+    if (const LatentDamage* damage = find_damage(key);
+        damage != nullptr && damage->interval.begin <= key) {
+      return make_error(storage::kDamageErrorCode, "latent damage");
+    }
+    const auto record = records_->find(key);
+    const bool exists = record != records_->end();
+    charge_work(store_.meter_,
+                {.read_count = 1, .size_bytes = exists ? record->second->size() : 0});
+    return exists ? std::optional(*record->second) : std::nullopt;
   }
-  void scan_range(std::string_view begin, std::string_view end,
-                  const storage::KeyValueVisitor& visitor) const override {
-    scan_records(records_, begin, end, visitor, meter_);
+
+  [[nodiscard]] Result<void> scan_range(std::string_view begin, std::string_view end,
+                                        const storage::KeyValueVisitor& visitor) const override {
+    const LatentDamage* damage = find_damage(begin);
+    const bool is_damaged = damage != nullptr && (end.empty() || damage->interval.begin < end);
+    const std::string end_key(is_damaged ? damage->interval.begin : end);
+    charge_work(store_.meter_, {.read_count = 1});
+    for (auto record = records_->lower_bound(begin);
+         record != records_->end() && (end_key.empty() || record->first < end_key); ++record) {
+      charge_work(store_.meter_, {.scanned_count = 1, .size_bytes = record->second->size()});
+      if (!visitor(record->first, *record->second)) {
+        return {};
+      }
+    }
+    if (is_damaged) {
+      return make_error(storage::kDamageErrorCode, "latent damage");
+    }
+    return {};
+  }
+
+  std::optional<std::string> record_damage(std::string_view key, const Error& /*error*/) override {
+    std::vector<LatentDamage>& latent_damage = store_.disk_.latent_damage_;
+    const auto position = latent_damage.begin() + (find_damage(key) - latent_damage.data());
+    const LatentDamage damage = *position;
+    latent_damage.erase(position);
+    if (damage.needs_replacement) {
+      store_.damage_.require_replacement();
+    }
+    store_.damage_.add_interval(damage.interval);
+    MemoryStoreDisk::Change change;
+    for (auto record = store_.records_->lower_bound(damage.interval.begin);
+         record != store_.records_->lower_bound(damage.interval.end); ++record) {
+      change.writes[record->first] = nullptr;
+    }
+    store_.record_change(std::move(change));
+    store_.flush_batches();
+    return std::nullopt;
   }
 
  private:
-  MemoryRecords records_;
-  WorkMeter* meter_;
-};
+  // Returns the first one that ends after `key`, or null.
+  [[nodiscard]] const LatentDamage* find_damage(std::string_view key) const {
+    const LatentDamage* first = nullptr;
+    for (const LatentDamage& damage : store_.disk_.latent_damage_) {
+      if (damage.interval.end > key &&
+          (first == nullptr || damage.interval.begin < first->interval.begin)) {
+        first = &damage;
+      }
+    }
+    return first;
+  }
 
-}  // namespace
+  MemoryKeyValueStore& store_;
+  std::shared_ptr<const MemoryRecords> records_;
+};
 
 void MemoryStoreDisk::simulate_power_loss(uint64_t seed) {
   unflushed_changes_.resize(std::mt19937_64(seed)() % (unflushed_changes_.size() + 1));
@@ -71,19 +104,17 @@ void MemoryStoreDisk::flush_changes() {
   }
 }
 
-MemoryKeyValueStore::MemoryKeyValueStore(MemoryStoreDisk& disk, WorkMeter* meter)
-    : disk_(disk), meter_(meter) {
+MemoryKeyValueStore::MemoryKeyValueStore(MemoryStoreDisk& disk, WorkMeter* meter,
+                                         std::function<void()> restart_process)
+    : disk_(disk),
+      meter_(meter),
+      damage_(disk.damage_record_,
+              {.store_record =
+                   [&disk](const proto::DamageRecord& record) { disk.damage_record_ = record; },
+               .restart_process = std::move(restart_process)}),
+      reader_(std::make_unique<Reader>(*this, records_), damage_, damage_.get_intervals()) {
   disk_.flush_changes();
-  records_ = disk_.flushed_records_;
-}
-
-std::optional<std::string> MemoryKeyValueStore::get_value(std::string_view key) const {
-  return find_value(records_, key, meter_);
-}
-
-void MemoryKeyValueStore::scan_range(std::string_view begin, std::string_view end,
-                                     const storage::KeyValueVisitor& visitor) const {
-  scan_records(records_, begin, end, visitor, meter_);
+  *records_ = disk_.flushed_records_;
 }
 
 void MemoryKeyValueStore::apply_batch(const proto::WriteBatch& batch) {
@@ -94,6 +125,12 @@ void MemoryKeyValueStore::apply_batch(const proto::WriteBatch& batch) {
         write.has_value() ? std::make_shared<const std::string>(write.value()) : nullptr;
   }
   record_change(std::move(change));
+  storage::clear_overwritten_damage(*this, batch);
+}
+
+void MemoryKeyValueStore::repair_interval(const storage::KeyInterval& interval,
+                                          const proto::WriteBatch& records) {
+  storage::rewrite_interval(*this, reader_.get_raw_reader(), interval, records);
 }
 
 void MemoryKeyValueStore::flush_batches() {
@@ -103,13 +140,21 @@ void MemoryKeyValueStore::flush_batches() {
 
 std::shared_ptr<const storage::KeyValueReader> MemoryKeyValueStore::create_snapshot() {
   const UncountedAllocationScope uncounted;  // The real store copies nothing.
-  return std::make_shared<MemorySnapshot>(records_, meter_);
+  return std::make_shared<storage::VerifyingReader>(
+      std::make_unique<Reader>(*this, std::make_shared<MemoryRecords>(*records_)), damage_,
+      damage_.create_snapshot_intervals());
 }
 
-void MemoryKeyValueStore::erase_all() { record_change({.erases_all = true}); }
+void MemoryKeyValueStore::erase_all() {
+  damage_.invalidate_snapshots();
+  record_change({.erases_all = true});
+  flush_batches();
+  disk_.latent_damage_.clear();
+  damage_.clear_damage();
+}
 
 void MemoryKeyValueStore::record_change(MemoryStoreDisk::Change change) {
-  MemoryStoreDisk::apply_change(change, records_);
+  MemoryStoreDisk::apply_change(change, *records_);
   disk_.unflushed_changes_.push_back(std::move(change));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -8,12 +9,19 @@
 #include <vector>
 
 #include "storage/key_value_store.h"
+#include "storage/verifying_reader.h"
 #include "support/work.h"
 
 namespace epochfs {
 
 // Copies share the values.
 using MemoryRecords = std::map<std::string, std::shared_ptr<const std::string>, std::less<>>;
+
+// The first read of one of its keys finds it, and loses the records of all of them.
+struct LatentDamage {
+  storage::KeyInterval interval;
+  bool needs_replacement = false;
+};
 
 // The disk under a MemoryKeyValueStore. It outlives simulated processes. While no store has it
 // open, a copy is a backup, assigning a copy restores an old disk, and assigning {} wipes it.
@@ -36,27 +44,44 @@ class MemoryStoreDisk {
 
   MemoryRecords flushed_records_;
   std::vector<Change> unflushed_changes_;
+  std::vector<LatentDamage> latent_damage_;
+  proto::DamageRecord damage_record_;
 };
 
 // A KeyValueStore for one thread. `disk` and `meter` must outlive it.
 class MemoryKeyValueStore final : public storage::KeyValueStore {
  public:
-  explicit MemoryKeyValueStore(MemoryStoreDisk& disk, WorkMeter* meter = nullptr);
+  explicit MemoryKeyValueStore(
+      MemoryStoreDisk& disk, WorkMeter* meter = nullptr,
+      std::function<void()> restart_process = [] {});
 
-  [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override;
-  void scan_range(std::string_view begin, std::string_view end,
-                  const storage::KeyValueVisitor& visitor) const override;
   void apply_batch(const proto::WriteBatch& batch) override;
   void flush_batches() override;
   [[nodiscard]] std::shared_ptr<const storage::KeyValueReader> create_snapshot() override;
   void erase_all() override;
+  [[nodiscard]] storage::DamageRegistry& get_damage() override { return damage_; }
+  void repair_interval(const storage::KeyInterval& interval,
+                       const proto::WriteBatch& records) override;
+
+  void add_latent_damage(LatentDamage damage) { disk_.latent_damage_.push_back(std::move(damage)); }
+  // Latent or known.
+  [[nodiscard]] bool has_damage() const {
+    return !disk_.latent_damage_.empty() || damage_.has_damage();
+  }
+  // Unlike a read, it finds no damage.
+  [[nodiscard]] const MemoryRecords& get_records() const { return *records_; }
 
  private:
+  class Reader;
+
+  [[nodiscard]] const storage::KeyValueReader& get_reader() const override { return reader_; }
   void record_change(MemoryStoreDisk::Change change);
 
   MemoryStoreDisk& disk_;
   WorkMeter* meter_;
-  MemoryRecords records_;
+  std::shared_ptr<MemoryRecords> records_ = std::make_shared<MemoryRecords>();
+  storage::DamageRegistry damage_;
+  storage::VerifyingReader reader_;
 };
 
 }  // namespace epochfs

@@ -159,6 +159,11 @@ void BlockReader::request_blocks(const SharedRead& read, std::vector<VersionedBl
         if (reply) {
           finish_blocks(*read, read->add_reply(blocks, *reply->mutable_read_blocks()));
           look_up_blocks_if_ready(read);
+        } else if (reply.error().code == std::errc::io_error && blocks.size() > 1) {
+          // A block that the servers have lost must not fail the others.
+          const auto middle = blocks.begin() + (std::ssize(blocks) / 2);
+          request_blocks(read, {blocks.begin(), middle}, proto::BLOCK_FORMAT_DATA);
+          request_blocks(read, {middle, blocks.end()}, proto::BLOCK_FORMAT_DATA);
         } else {
           read->error = reply.error();
           finish_blocks(*read, blocks.size());

@@ -91,6 +91,7 @@ void FileSystemCheck::update_suspicions(const std::set<std::string>& defects,
 
 void FileSystemCheck::finish_round() {
   for (const auto& shard : shards_) {
+    shard->collect_damage(damage_defects_);
     if (shard->get_cluster_map().version() > cluster_map_.version()) {
       cluster_map_ = shard->get_cluster_map();
     }
@@ -99,12 +100,14 @@ void FileSystemCheck::finish_round() {
     timer_.start_once(Duration::zero(), [this] { start_round(); });
     return;
   }
-  CheckReport report;
+  CheckReport report{.defects = {damage_defects_.begin(), damage_defects_.end()}};
   std::vector<proto::RemoteLink> links;
   std::set<InodeId> pending_ids;
   for (const auto& shard : shards_) {
     if (const Result<void> result = shard->collect_findings(report, links); !result) {
-      std::exchange(on_done_, nullptr)(tl::unexpected(result.error()));
+      report.defects.push_back(result.error().message);
+      std::exchange(on_done_, nullptr)(
+          damage_defects_.empty() ? Result<CheckReport>(tl::unexpected(result.error())) : report);
       return;
     }
     shard->collect_pending_ids(pending_ids);

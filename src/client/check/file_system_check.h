@@ -40,6 +40,7 @@ class FileSystemCheck {
   LinkBucketSet suspect_buckets_;  // Empty until a preliminary round has selected them.
   int round_count_ = 0;
   std::map<std::string, Suspicion> suspicions_;  // By the defect without its version.
+  std::set<std::string> damage_defects_;         // Of all rounds.
   Timer timer_;
 };
 

@@ -83,8 +83,15 @@ void ShardCheck::send_request(Replica& replica, bool includes_records) {
 
 void ShardCheck::receive_reply(Replica& replica, bool includes_records, proto::Message reply) {
   replica.link.reset();
+  for (const std::string& damage : reply.replica_check_reply().damage()) {
+    replica.is_damaged = true;
+    damage_.insert(fmt::format("shard_id={}: the replica on server_id={} is damaged in {}",
+                               link_options_.shard_id, replica.server_id, damage));
+  }
   if (!reply.has_replica_check_reply()) {
     replica.error = get_reply_error(reply).message;
+  } else if (reply.replica_check_reply().has_unreadable_records()) {
+    replica.error = "its records are damaged";
   } else {
     proto::ReplicaCheckReply& findings = *reply.mutable_replica_check_reply();
     replica.digest = findings.digest();
@@ -166,7 +173,14 @@ Result<void> ShardCheck::collect_findings(CheckReport& report,
   for (const std::string& defect : findings_->defects()) {
     report.defects.push_back(fmt::format("shard_id={}: {}", shard_id, defect));
   }
+  const auto is_intact = [](const Replica& replica) {
+    return replica.digest && !replica.is_damaged;
+  };
+  const auto intact_replica = std::ranges::find_if(replicas_, is_intact);
   for (const Replica& replica : replicas_) {
+    if (replica.is_damaged) {
+      continue;
+    }
     if (!replica.digest) {
       report.warnings.push_back(
           fmt::format("shard_id={}: the replica on server_id={} was not compared: {}", shard_id,
@@ -174,7 +188,8 @@ Result<void> ShardCheck::collect_findings(CheckReport& report,
       continue;
     }
     ++report.compared_replica_count;
-    if (replica.digest != findings_->digest()) {
+    if (replica.digest !=
+        (findings_->damage().empty() ? findings_->digest() : intact_replica->digest)) {
       report.defects.push_back(
           fmt::format("shard_id={}: the replica on server_id={} differs from the checked one",
                       shard_id, replica.server_id));

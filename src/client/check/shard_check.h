@@ -25,6 +25,10 @@ class ShardCheck {
   // Adds the shard's findings to `report` and its remote links to `links`. Fails if no replica
   // could check the records.
   Result<void> collect_findings(CheckReport& report, std::vector<proto::RemoteLink>& links);
+  // Adds a defect for each damaged part of each replica, also if that has been repaired since.
+  void collect_damage(std::set<std::string>& defects) const {
+    defects.insert(damage_.begin(), damage_.end());
+  }
   // Adds the objects on other shards whose committed changes may not be applied yet. Call it after
   // collect_findings has succeeded.
   void collect_pending_ids(std::set<InodeId>& inode_ids) const;
@@ -36,6 +40,7 @@ class ShardCheck {
     ServerId server_id = 0;
     std::unique_ptr<ShardLink> link;  // Null once it has answered or failed.
     std::optional<std::string> digest;
+    bool is_damaged = false;
     std::string error;
     int unreachable_count = 0;
   };
@@ -58,6 +63,7 @@ class ShardCheck {
   Replica leader_;
   std::vector<Replica> replicas_;
   std::optional<proto::ReplicaCheckReply> findings_;
+  std::set<std::string> damage_;
   LinkSummary link_summary_;
   uint64_t received_link_count_ = 0;
   Timer timer_;

@@ -1,8 +1,5 @@
 #include "server/check/checked_store.h"
 
-#define XXH_STATIC_LINKING_ONLY
-#include <xxhash.h>
-
 #include <algorithm>
 #include <mutex>
 #include <stop_token>
@@ -12,7 +9,7 @@
 #include "base/lifetime.h"
 #include "proto/message.pb.h"
 #include "runtime/timer.h"
-#include "server/check/record_checker.h"
+#include "server/check/snapshot_check.h"
 #include "server/participant/record_format.h"
 
 namespace epochfs::server {
@@ -24,32 +21,13 @@ constexpr Duration kMarkerTimeout = std::chrono::seconds(10);
 constexpr Duration kRetentionDuration = std::chrono::seconds(30);
 constexpr uint64_t kMaxReplyLinkCount = 200'000;
 
-std::string compute_digest(const storage::KeyValueReader& snapshot,
-                           const std::stop_token& stop_token) {
-  XXH3_state_t state;
-  XXH3_INITSTATE(&state);
-  XXH3_128bits_reset(&state);
-  snapshot.scan_range("\1", {}, [&](std::string_view key, std::string_view value) {
-    const std::string sizes = encode_record_fields({key.size(), value.size()});
-    for (const std::string_view part : {std::string_view(sizes), key, value}) {
-      XXH3_128bits_update(&state, part.data(), part.size());
-    }
-    return !stop_token.stop_requested();
-  });
-  const XXH128_hash_t hash = XXH3_128bits_digest(&state);
-  return encode_record_fields({hash.high64, hash.low64});
-}
-
 }  // namespace
 
 // One check on this replica: its snapshot, its result and the requests that wait for it.
 class CheckedStore::Check {
  public:
-  Check(Runtime& runtime, ShardId shard_id, Task on_expired)
-      : runtime_(runtime),
-        shard_id_(shard_id),
-        on_expired_(std::move(on_expired)),
-        timer_(runtime) {
+  Check(CheckedStore& store, Task on_expired)
+      : store_(store), on_expired_(std::move(on_expired)), timer_(store.runtime_) {
     timer_.start_once(kMarkerTimeout, on_expired_);
   }
 
@@ -63,9 +41,10 @@ class CheckedStore::Check {
     }
   }
 
-  void set_snapshot(std::shared_ptr<const storage::KeyValueReader> snapshot) {
+  void set_snapshot(Snapshot snapshot) {
     if (!std::exchange(has_snapshot_, true)) {
-      scan_->snapshot = std::move(snapshot);
+      scan_->snapshot = std::move(snapshot.reader);
+      erasure_count_ = snapshot.erasure_count;
       serve_requests();
     }
   }
@@ -101,7 +80,9 @@ class CheckedStore::Check {
       return;
     }
     for (const auto& [request, requester] : std::exchange(requests_, {})) {
-      if (request.includes_records() && !has_records_) {
+      // An erasure makes the snapshot look damaged.
+      if ((request.includes_records() && !has_records_) ||
+          (erasure_count_ != store_.erasure_count_ && !scan_->report.damage().empty())) {
         requester.send_failure(
             {std::errc::timed_out, "the replica has released the check's snapshot"});
       } else {
@@ -118,14 +99,12 @@ class CheckedStore::Check {
     is_scanning_ = true;
     has_records_ = includes_records;
     timer_.cancel();
-    runtime_.run_in_background(
-        [scan = scan_, shard_id = shard_id_, includes_records, token = stop_source_.get_token()] {
+    store_.runtime_.run_in_background(
+        [scan = scan_, shard_id = store_.shard_id_, includes_records,
+         token = stop_source_.get_token()] {
           const std::scoped_lock lock(scan->mutex);
           if (scan->snapshot) {
-            if (includes_records) {
-              scan->report = check_shard_records(*scan->snapshot, shard_id, token);
-            }
-            scan->report.set_digest(compute_digest(*scan->snapshot, token));
+            scan->report = check_snapshot(*scan->snapshot, shard_id, includes_records, token);
           }
         },
         lifetime_.guard_callback([this] {
@@ -147,8 +126,8 @@ class CheckedStore::Check {
     return message;
   }
 
-  Runtime& runtime_;
-  ShardId shard_id_;
+  CheckedStore& store_;
+  uint64_t erasure_count_ = 0;  // Of the store, when the snapshot was taken.
   Task on_expired_;
   std::shared_ptr<Scan> scan_ = std::make_shared<Scan>();
   std::stop_source stop_source_;
@@ -178,7 +157,7 @@ void CheckedStore::apply_batch(const proto::WriteBatch& batch) {
   if (!batch.writes().empty() && batch.writes(0).key() == kMarkerKey) {
     const std::scoped_lock lock(mutex_);
     new_snapshots_.emplace(require_well_formed(decode_record_field(batch.writes(0).value(), 0)),
-                           store_.create_snapshot());
+                           Snapshot{store_.create_snapshot(), erasure_count_});
   }
 }
 
@@ -205,8 +184,7 @@ void CheckedStore::handle_check_request(const proto::ReplicaCheckRequest& reques
 CheckedStore::Check& CheckedStore::get_check(uint64_t check_id) {
   std::unique_ptr<Check>& check = checks_[check_id];
   if (!check) {
-    check =
-        std::make_unique<Check>(runtime_, shard_id_, [this, check_id] { checks_.erase(check_id); });
+    check = std::make_unique<Check>(*this, [this, check_id] { checks_.erase(check_id); });
   }
   return *check;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -28,31 +29,39 @@ class CheckedStore final : public storage::KeyValueStore {
   // Lets the store collect garbage. A check that still needs one of the snapshots starts again.
   void release_idle_snapshots();
 
-  [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override {
-    return store_.get_value(key);
-  }
-  void scan_range(std::string_view begin, std::string_view end,
-                  const storage::KeyValueVisitor& visitor) const override {
-    store_.scan_range(begin, end, visitor);
-  }
   void apply_batch(const proto::WriteBatch& batch) override;
   void flush_batches() override { store_.flush_batches(); }
   [[nodiscard]] std::shared_ptr<const storage::KeyValueReader> create_snapshot() override {
     return store_.create_snapshot();
   }
-  void erase_all() override { store_.erase_all(); }
+  void erase_all() override {
+    ++erasure_count_;
+    store_.erase_all();
+  }
+  [[nodiscard]] storage::DamageRegistry& get_damage() override { return store_.get_damage(); }
+  void repair_interval(const storage::KeyInterval& interval,
+                       const proto::WriteBatch& records) override {
+    store_.repair_interval(interval, records);
+  }
 
  private:
   class Check;
 
+  struct Snapshot {
+    std::shared_ptr<const storage::KeyValueReader> reader;
+    uint64_t erasure_count = 0;
+  };
+
+  [[nodiscard]] const storage::KeyValueReader& get_reader() const override { return store_; }
   Check& get_check(uint64_t check_id);
 
   Runtime& runtime_;
   storage::KeyValueStore& store_;
   ShardId shard_id_;
+  std::atomic<uint64_t> erasure_count_ = 0;
   std::map<uint64_t, std::unique_ptr<Check>> checks_;
   std::mutex mutex_;  // Guards `new_snapshots_`, whose keys are check ids.
-  std::map<uint64_t, std::shared_ptr<const storage::KeyValueReader>> new_snapshots_;
+  std::map<uint64_t, Snapshot> new_snapshots_;
 };
 
 }  // namespace epochfs::server

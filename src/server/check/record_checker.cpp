@@ -55,15 +55,20 @@ class RecordChecker {
   using RecordCheck = Result<void> (RecordChecker::*)(std::string_view key, std::string_view value);
 
   void scan_prefix(RecordPrefix prefix, RecordCheck check) {
-    records_->scan_range(encode_record_key(prefix), encode_record_prefix_end(prefix),
-                         [&](std::string_view key, std::string_view value) {
-                           if (const Result<void> result = (this->*check)(key, value); !result) {
-                             add_defect(report_, "inode_id={}: {}",
-                                        decode_record_key_field(key, 0).value_or(0),
-                                        result.error().message);
-                           }
-                           return !stop_token_.stop_requested();
-                         });
+    const auto check_record = [&](std::string_view key, std::string_view value = {}) {
+      if (const Result<void> result = (this->*check)(key, value); !result) {
+        add_defect(report_, "inode_id={}: {}", decode_record_key_field(key, 0).value_or(0),
+                   result.error().message);
+      }
+      return !stop_token_.stop_requested();
+    };
+    if (prefix == RecordPrefix::kBlock || prefix == RecordPrefix::kBlockPatch) {
+      records_->scan_keys(encode_record_key(prefix), encode_record_prefix_end(prefix),
+                          check_record);
+    } else {
+      records_->scan_range(encode_record_key(prefix), encode_record_prefix_end(prefix),
+                           check_record);
+    }
   }
 
   template <typename... Arguments>
@@ -146,7 +151,12 @@ class RecordChecker {
     ASSIGN_OR_RETURN(const uint64_t block_index, decode_record_key_field(key, 1));
     ASSIGN_OR_RETURN(const BlockHeader header, decode_block_header(value));
     used_ += get_block_cost(header.length_bytes);
-    RETURN_IF_ERROR(merge_block_records(*records_, inode_id, block_index, header));
+    // The scan for the digest reports damaged blocks.
+    if (const auto block = merge_block_records(*records_, inode_id, block_index, header,
+                                               DamagePolicy::kReturnError);
+        !block && block.error().code == kMalformedBlockErrorCode) {
+      return tl::unexpected(block.error());
+    }
     if (garbage_.awaits_erasure(inode_id, block_index)) {
       return {};
     }

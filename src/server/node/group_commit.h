@@ -29,6 +29,9 @@ class GroupCommit final : public storage::RecordStore {
   void allow_proposal_split(uint64_t upcoming_bytes);
 
   [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override;
+  [[nodiscard]] Result<std::optional<std::string>> read_value(std::string_view key) const override {
+    return records_->read_value(key);
+  }
   void scan_range(std::string_view begin, std::string_view end,
                   const storage::KeyValueVisitor& visitor) const override;
   void scan_keys(std::string_view begin, std::string_view end,

@@ -157,6 +157,9 @@ class RoutingShardNode final : public ShardNode {
   [[nodiscard]] bool is_transferring_leadership() const override {
     return replica_->is_transferring_leadership();
   }
+  [[nodiscard]] proto::StoreHealth get_store_health() const override {
+    return replica_->get_store_health();
+  }
 
   [[nodiscard]] std::optional<proto::ShardStatus> get_leader_status() const override {
     proto::ClusterStatusRequest request;

@@ -40,26 +40,35 @@ std::string encode_block_patch(uint64_t offset, std::string_view data) {
 }
 
 Result<std::string> merge_block_records(const storage::KeyValueReader& records, InodeId inode_id,
-                                        uint64_t block_index, const BlockHeader& header) {
-  std::string block =
-      records.get_value(encode_block_content_key(inode_id, block_index)).value_or("");
+                                        uint64_t block_index, const BlockHeader& header,
+                                        DamagePolicy policy) {
+  const auto read_value = [&](const std::string& key) -> Result<std::optional<std::string>> {
+    if (policy == DamagePolicy::kReturnError) {
+      return records.read_value(key);
+    }
+    return records.get_value(key);
+  };
+  ASSIGN_OR_RETURN(std::optional<std::string> content,
+                   read_value(encode_block_content_key(inode_id, block_index)));
+  std::string block = std::move(content).value_or("");
   uint64_t patch_count = 0;
-  if (header.patch_count != 0) {
-    records.scan_range(encode_block_patch_key(inode_id, block_index, 0),
-                       encode_block_patch_key(inode_id, block_index, header.patch_count),
-                       [&](std::string_view, std::string_view patch) {
-                         const uint64_t offset =
-                             decode_record_field(patch, 0).value_or(kBlockBytes);
-                         if (offset >= kBlockBytes) {
-                           return false;
-                         }
-                         overwrite_bytes(block, offset, patch.substr(kRecordFieldBytes));
-                         return ++patch_count < header.patch_count;
-                       });
+  for (; patch_count < header.patch_count; ++patch_count) {
+    ASSIGN_OR_RETURN(const std::optional<std::string> patch,
+                     read_value(encode_block_patch_key(inode_id, block_index, patch_count)));
+    const uint64_t offset =
+        patch ? decode_record_field(*patch, 0).value_or(kBlockBytes) : kBlockBytes;
+    if (offset >= kBlockBytes) {
+      break;
+    }
+    if (patch->size() == kRecordFieldBytes) {
+      block.resize(offset);
+    } else {
+      overwrite_bytes(block, offset, std::string_view(*patch).substr(kRecordFieldBytes));
+    }
   }
   if (block.size() != header.length_bytes || block.size() > kBlockBytes ||
       patch_count != header.patch_count) {
-    return make_error(std::errc::bad_message,
+    return make_error(kMalformedBlockErrorCode,
                       "block_index={} has {} bytes and {} patches, which is not its recorded "
                       "length_bytes={} and patch_count={}",
                       block_index, block.size(), patch_count, header.length_bytes,

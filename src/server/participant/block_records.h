@@ -25,13 +25,21 @@ struct BlockHeader {
 
 [[nodiscard]] std::string encode_block_header(const BlockHeader& header);
 [[nodiscard]] Result<BlockHeader> decode_block_header(std::string_view value);
-// `offset` is relative to the block.
+// `offset` is relative to the block. Empty `data` truncates the block there.
 [[nodiscard]] std::string encode_block_patch(uint64_t offset, std::string_view data);
 
-// Returns the `header.length_bytes` bytes of the block. Fails if its records contradict `header`.
+enum class DamagePolicy : uint8_t {
+  kReturnError,     // See KeyValueReader::read_value.
+  kRestartProcess,  // See KeyValueReader::get_value.
+};
+
+// Returns the `header.length_bytes` bytes of the block. Fails with kMalformedBlockErrorCode if its
+// records contradict `header`.
+inline constexpr std::errc kMalformedBlockErrorCode = std::errc::illegal_byte_sequence;
 [[nodiscard]] Result<std::string> merge_block_records(const storage::KeyValueReader& records,
                                                       InodeId inode_id, uint64_t block_index,
-                                                      const BlockHeader& header);
+                                                      const BlockHeader& header,
+                                                      DamagePolicy policy);
 
 // Writes `data` into `block` at `offset`, and extends `block` with zeros if necessary.
 void overwrite_bytes(std::string& block, uint64_t offset, std::string_view data);

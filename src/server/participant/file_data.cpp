@@ -50,7 +50,7 @@ void shorten_block(std::string& block, uint64_t length_bytes) {
 
 // Removes the data from `retained_bytes` on, and moves the rest to where the new size keeps it.
 Space truncate_and_move_data(ShardBlockStore& blocks, proto::Object& record, InodeId inode_id,
-                             uint64_t retained_bytes, bool becomes_inline) {
+                             uint64_t retained_bytes, bool becomes_inline, bool may_patch) {
   const uint64_t boundary_index = retained_bytes / kBlockBytes;
   std::string boundary_block;
   Space erased_cost;
@@ -61,6 +61,9 @@ Space truncate_and_move_data(ShardBlockStore& blocks, proto::Object& record, Ino
     record.clear_inline_data();
   } else if (retained_bytes == record.status().size_bytes()) {
     return {};
+  } else if (may_patch && !becomes_inline && retained_bytes % kBlockBytes != 0 &&
+             blocks.shorten_damaged_block(inode_id, boundary_index, retained_bytes % kBlockBytes)) {
+    return blocks.discard_blocks(inode_id, {boundary_index + 1, UINT64_MAX});
   } else {
     if (retained_bytes % kBlockBytes != 0) {
       boundary_block = blocks.read_block(inode_id, boundary_index);
@@ -123,13 +126,14 @@ void measure_write(const ShardBlockStore& blocks, const proto::Object& record,
 }
 
 void resize_file(ShardBlockStore& blocks, proto::Object& record, const proto::ObjectChange& change,
-                 UsageChange& usage) {
+                 bool may_patch, UsageChange& usage) {
   if (!has_blocks(record) && contains_block(change.punched_blocks(), 0)) {
     record.mutable_inline_data()->clear();
   }
   const bool becomes_inline = change.status().size_bytes() <= kMaxInlineDataBytes;
-  usage.removed += truncate_and_move_data(blocks, record, change.inode_id(),
-                                          get_retained_bytes(record, change), becomes_inline);
+  usage.removed +=
+      truncate_and_move_data(blocks, record, change.inode_id(), get_retained_bytes(record, change),
+                             becomes_inline, may_patch);
   if (becomes_inline) {
     const uint64_t length_bytes = record.inline_data().size();
     for (const proto::DataWrite& write : change.writes()) {
@@ -178,7 +182,7 @@ Result<void> read_file_blocks(const ShardBlockStore& blocks, const proto::Object
     return {};
   }
   if (has_blocks(record)) {
-    blocks.visit_blocks(range.inode_id(), begin_index, end_index, append_block);
+    RETURN_IF_ERROR(blocks.visit_blocks(range.inode_id(), begin_index, end_index, append_block));
   } else if (!record.inline_data().empty()) {
     append_block(0, record.inline_data());
   }

@@ -28,9 +28,10 @@ void measure_write(const ShardBlockStore& blocks, const proto::Object& record,
 
 // Applies the truncation, and moves the data to where the new size keeps it. It also applies the
 // punches if the old data is inline, and the writes if the new data is. Adds what
-// measure_truncation omits to `usage`. It may leave garbage.
+// measure_truncation omits to `usage`. It may leave garbage. `may_patch` allows a patch that
+// truncates a damaged block, and requires format version 4.
 void resize_file(ShardBlockStore& blocks, proto::Object& record, const proto::ObjectChange& change,
-                 UsageChange& usage);
+                 bool may_patch, UsageChange& usage);
 
 // Appends the stored blocks in `range` to `reply`, and their size to `total_bytes`. Fails once that
 // exceeds kMaxReadBytes.

@@ -25,6 +25,7 @@ class Slice {
         is_sliced_(has_sliced_format(context.get_cluster_map())),
         has_data_versions_(
             has_format_version(context.get_cluster_map(), kDataVersionFormatVersion)),
+        has_truncating_patches_(has_format_version(context.get_cluster_map(), 4)),
         limits_(is_sliced_ ? limits : SliceLimits{}),
         start_bytes_(records_.get_pending_bytes()) {}
 
@@ -131,7 +132,7 @@ class Slice {
       record_.set_allocated_access(change.release_access());
     }
     if (record_.access().type() == proto::FILE_TYPE_REGULAR) {
-      resize_file(tables_.blocks, record_, change, usage);
+      resize_file(tables_.blocks, record_, change, has_truncating_patches_, usage);
     }
     record_.set_allocated_status(change.release_status());
     add_usage(usage);
@@ -179,6 +180,7 @@ class Slice {
   PartCursor& cursor_;
   const bool is_sliced_;
   const bool has_data_versions_;
+  const bool has_truncating_patches_;
   const SliceLimits limits_;
   const uint64_t start_bytes_;
   uint64_t record_count_ = 0;

@@ -1,7 +1,9 @@
 #include "server/participant.h"
 
+#include <functional>
 #include <utility>
 
+#include "base/lifetime.h"
 #include "base/probe.h"
 #include "server/locks/lock_service.h"
 #include "server/participant/block_format.h"
@@ -15,6 +17,8 @@
 
 namespace epochfs::server {
 namespace {
+
+constexpr Duration kRepairPollInterval = std::chrono::milliseconds(50);
 
 class ShardParticipant final : public Participant {
  public:
@@ -171,13 +175,29 @@ class ShardParticipant final : public Participant {
  private:
   void handle_block_request(const proto::RelayedRequest& relayed, PeerResponder responder) {
     if (!CredentialRights(relayed.credential()).is_restricted()) {
-      responder(read_blocks(relayed, nullptr));
+      finish_block_request(relayed, std::move(responder), read_blocks(relayed, nullptr));
       return;
     }
     leases_.check_paths(
         make_path_query(relayed),
         [this, relayed](const PathCheck& paths) { return read_blocks(relayed, &paths); },
-        std::move(responder));
+        std::bind_front(&ShardParticipant::finish_block_request, this, relayed,
+                        std::move(responder)));
+  }
+
+  // A read of a damaged block waits until the replica has repaired it or found no intact copy.
+  void finish_block_request(const proto::RelayedRequest& relayed, PeerResponder responder,
+                            proto::PeerReply reply) {
+    if (reply.failure().error_number() != static_cast<int>(storage::kRepairPendingErrorCode)) {
+      responder(std::move(reply));
+      return;
+    }
+    PROBE("participant.read_awaits_repair");
+    context_.get_runtime().start_timer(
+        kRepairPollInterval,
+        lifetime_.guard_callback([this, relayed, responder = std::move(responder)] {
+          handle_relayed_request(relayed, responder);
+        }));
   }
 
   // `paths` is null for a credential that may act as root.
@@ -207,7 +227,9 @@ class ShardParticipant final : public Participant {
       } else if (const auto result = (request.omits_data() ? read_block_lengths : read_file_blocks)(
                      tables_.blocks, record, range, blocks, total_bytes);
                  !result) {
-        return make_shard_request_failure(result.error());
+        const auto& [code, message] = result.error();
+        return make_shard_request_failure(
+            {code == storage::kDamageErrorCode ? std::errc::io_error : code, message});
       } else if (!request.omits_data()) {
         apply_block_format(context_, request.format(), range.inode_id(), record.status(),
                            first_index, blocks);
@@ -231,6 +253,7 @@ class ShardParticipant final : public Participant {
   PartApplier applier_;
   LeaseService leases_;
   LockService locks_;
+  Lifetime lifetime_;
 };
 
 }  // namespace

@@ -33,11 +33,13 @@ uint64_t ShardBlockStore::get_length(InodeId inode_id, uint64_t block_index) con
 std::string ShardBlockStore::read_block(InodeId inode_id, uint64_t block_index) const {
   return garbage_.contains_block(inode_id, block_index)
              ? ""
-             : merge_block(inode_id, block_index, read_header(inode_id, block_index));
+             : *merge_block(inode_id, block_index, read_header(inode_id, block_index),
+                            DamagePolicy::kRestartProcess);
 }
 
-void ShardBlockStore::visit_blocks(InodeId inode_id, uint64_t begin_index, uint64_t end_index,
-                                   BlockVisitor visitor) const {
+Result<void> ShardBlockStore::visit_blocks(InodeId inode_id, uint64_t begin_index,
+                                           uint64_t end_index, BlockVisitor visitor) const {
+  Result<std::string> block;
   for (bool is_continued = true; is_continued && begin_index < end_index;) {
     const BlockRun skipped = garbage_.find_overlap(inode_id, {begin_index, end_index})
                                  .value_or(BlockRun{end_index, end_index});
@@ -47,11 +49,14 @@ void ShardBlockStore::visit_blocks(InodeId inode_id, uint64_t begin_index, uint6
                           const uint64_t index = decode_block_index(key);
                           const BlockHeader header =
                               require_well_formed(decode_block_header(value));
-                          is_continued = visitor(index, merge_block(inode_id, index, header));
+                          block = merge_block(inode_id, index, header, DamagePolicy::kReturnError);
+                          is_continued = block && visitor(index, *block);
                           return is_continued;
                         });
     begin_index = skipped.end;
   }
+  RETURN_IF_ERROR(block);
+  return {};
 }
 
 UsageChange ShardBlockStore::write_range(InodeId inode_id, uint64_t file_offset, std::string data,
@@ -69,15 +74,21 @@ UsageChange ShardBlockStore::write_range(InodeId inode_id, uint64_t file_offset,
   BlockHeader header{.length_bytes = std::max(old_header.length_bytes, offset + data.size()),
                      .patch_count = old_header.patch_count + 1,
                      .patch_bytes = old_header.patch_bytes + kPatchOverheadBytes + data.size()};
-  if (may_patch && header.patch_bytes <= header.length_bytes / kPatchBudgetDivisor) {
+  const bool fits_budget =
+      may_patch && header.patch_bytes <= header.length_bytes / kPatchBudgetDivisor;
+  Result<std::string> block;
+  if (!fits_budget && data.size() < header.length_bytes) {
+    block = merge_block(inode_id, block_index, old_header,
+                        may_patch ? DamagePolicy::kReturnError : DamagePolicy::kRestartProcess);
+  }
+  if (fits_budget || !block) {
     PROBE("participant.block_patched");
     records_.put_record(encode_block_patch_key(inode_id, block_index, old_header.patch_count),
                         encode_block_patch(offset, data));
   } else {
     if (data.size() < header.length_bytes) {
-      std::string block = merge_block(inode_id, block_index, old_header);
-      overwrite_bytes(block, offset, data);
-      data = std::move(block);
+      overwrite_bytes(*block, offset, data);
+      data = std::move(*block);
     }
     erase_patches(inode_id, block_index, old_header);
     records_.put_record(encode_block_content_key(inode_id, block_index), std::move(data));
@@ -87,6 +98,25 @@ UsageChange ShardBlockStore::write_range(InodeId inode_id, uint64_t file_offset,
   usage.removed += get_block_cost(old_header.length_bytes);
   usage.added = get_block_cost(header.length_bytes);
   return usage;
+}
+
+bool ShardBlockStore::shorten_damaged_block(InodeId inode_id, uint64_t block_index,
+                                            uint64_t length_bytes) {
+  BlockHeader header = read_header(inode_id, block_index);
+  if (garbage_.contains_block(inode_id, block_index) ||
+      merge_block(inode_id, block_index, header, DamagePolicy::kReturnError)) {
+    return false;
+  }
+  if (length_bytes < header.length_bytes) {
+    PROBE("participant.damaged_block_shortened");
+    records_.put_record(encode_block_patch_key(inode_id, block_index, header.patch_count++),
+                        encode_block_patch(length_bytes, {}));
+    header.length_bytes = length_bytes;
+    header.patch_bytes += kPatchOverheadBytes;
+    records_.put_record(encode_block_header_key(inode_id, block_index),
+                        encode_block_header(header));
+  }
+  return true;
 }
 
 Space ShardBlockStore::discard_blocks(InodeId inode_id, const BlockRun& run) {
@@ -126,11 +156,16 @@ BlockHeader ShardBlockStore::read_header(InodeId inode_id, uint64_t block_index)
   return value ? require_well_formed(decode_block_header(*value)) : BlockHeader{};
 }
 
-std::string ShardBlockStore::merge_block(InodeId inode_id, uint64_t block_index,
-                                         const BlockHeader& header) const {
-  return header.length_bytes == 0
-             ? ""
-             : require_well_formed(merge_block_records(records_, inode_id, block_index, header));
+Result<std::string> ShardBlockStore::merge_block(InodeId inode_id, uint64_t block_index,
+                                                 const BlockHeader& header,
+                                                 DamagePolicy policy) const {
+  if (header.length_bytes == 0) {
+    return "";
+  }
+  Result<std::string> block = merge_block_records(records_, inode_id, block_index, header, policy);
+  CHECK(block || block.error().code != kMalformedBlockErrorCode, "malformed record: {}",
+        block.error().message);
+  return block;
 }
 
 void ShardBlockStore::erase_patches(InodeId inode_id, uint64_t block_index,

@@ -23,7 +23,8 @@ struct UsageChange {
 
 // The blocks of the files that are not stored inline. Each block has a small header with its
 // length, so that accounting and deletion never read file data. A small write is stored as a patch,
-// and the write that exceeds the block's budget for patches merges them into its content.
+// and the write that exceeds the block's budget for patches merges them into its content. While
+// that content is damaged, all partial writes stay patches.
 //
 // Discarding any number of blocks takes a bounded time. Those that stay stored are garbage: they
 // read as holes, and occupy space until they are erased or overwritten.
@@ -37,14 +38,17 @@ class ShardBlockStore {
   // A hole has length 0 and empty data.
   [[nodiscard]] uint64_t get_length(InodeId inode_id, uint64_t block_index) const;
   [[nodiscard]] std::string read_block(InodeId inode_id, uint64_t block_index) const;
-  // Visits the stored blocks in [begin_index, end_index).
-  void visit_blocks(InodeId inode_id, uint64_t begin_index, uint64_t end_index,
-                    BlockVisitor visitor) const;
+  // Visits the stored blocks in [begin_index, end_index). Fails like KeyValueReader::read_value.
+  [[nodiscard]] Result<void> visit_blocks(InodeId inode_id, uint64_t begin_index,
+                                          uint64_t end_index, BlockVisitor visitor) const;
 
   // `data` is not empty, and lies within one block. The result includes the garbage that it
   // replaces. `may_patch` requires has_sliced_format.
   [[nodiscard]] UsageChange write_range(InodeId inode_id, uint64_t file_offset, std::string data,
                                         bool may_patch);
+  // If the block's content is damaged, shortens it to `length_bytes` with a patch and returns true.
+  [[nodiscard]] bool shorten_damaged_block(InodeId inode_id, uint64_t block_index,
+                                           uint64_t length_bytes);
   // Turns `run` into holes. Returns the cost of the blocks that it erases at once.
   // It absorbs the garbage runs within `run`, so first repeat join_garbage until that is false.
   [[nodiscard]] Space discard_blocks(InodeId inode_id, const BlockRun& run);
@@ -67,10 +71,12 @@ class ShardBlockStore {
     Space cost;
   };
 
-  // These four do not distinguish garbage.
+  // These do not distinguish garbage.
   [[nodiscard]] BlockHeader read_header(InodeId inode_id, uint64_t block_index) const;
-  [[nodiscard]] std::string merge_block(InodeId inode_id, uint64_t block_index,
-                                        const BlockHeader& header) const;
+  // Fails only for damage.
+  [[nodiscard]] Result<std::string> merge_block(InodeId inode_id, uint64_t block_index,
+                                                const BlockHeader& header,
+                                                DamagePolicy policy) const;
   void erase_patches(InodeId inode_id, uint64_t block_index, const BlockHeader& header);
   ErasedBlocks erase_blocks(InodeId inode_id, const BlockRun& run, uint64_t count_limit);
 

@@ -1,0 +1,127 @@
+#include "raft/store_maintenance.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "storage/damage_registry.h"
+
+namespace epochfs::raft {
+namespace {
+
+constexpr uint64_t kHealthReportTicks = 10;
+
+bool needs_replacement(const FollowerProgress& follower) {
+  const std::optional<proto::StoreHealth>& health = follower.get_store_health();
+  return health && health->needs_replacement();
+}
+
+}  // namespace
+
+StoreMaintenance::StoreMaintenance(Runtime& runtime, RaftContext& context, RaftCore& core,
+                                   ReplicatedStore& store, const Task& on_ready)
+    : context_(context),
+      core_(core),
+      store_(store),
+      scrubber_(runtime, context, store),
+      repairer_(context, store, on_ready),
+      source_(context, store, on_ready) {
+  report_impairment();
+}
+
+void StoreMaintenance::advance_tick() {
+  scrubber_.advance_tick();
+  repairer_.advance_tick();
+  report_impairment();
+  if (++tick_count_ % kHealthReportTicks != 0) {
+    return;
+  }
+  if (const Leadership* leadership = core_.get_leadership()) {
+    permit_replacement(*leadership);
+    check_own_replacement(*leadership);
+    return;
+  }
+  verified_follower_ids_.clear();
+  if (const std::optional<ServerId> leader_id = core_.get_leader_id()) {
+    *context_.add_message(*leader_id).mutable_store_health() = get_health();
+  }
+}
+
+void StoreMaintenance::continue_work() {
+  repairer_.continue_repair();
+  source_.serve_requests();
+}
+
+void StoreMaintenance::receive_message(const proto::RaftMessage& message) {
+  if (message.has_repair_request()) {
+    source_.receive_request(message.sender_id(), message.repair_request());
+  } else if (message.has_repair_reply()) {
+    repairer_.receive_reply(message.repair_reply());
+  } else if (message.has_replacement_permit() && store_.get_damage().needs_replacement() &&
+             context_.has_usable_store() && core_.get_leader_id() == message.sender_id()) {
+    PROBE("raft.store_replaced");
+    spdlog::warn("shard_id={} server_id={}: replacing the damaged store with that of server_id={}",
+                 context_.get_options().shard_id, context_.get_server_id(), message.sender_id());
+    store_.begin_snapshot();
+  }
+}
+
+proto::StoreHealth StoreMaintenance::get_health() const {
+  const storage::DamageRegistry& damage = store_.get_damage();
+  const proto::ScrubProgress& progress = scrubber_.get_progress();
+  proto::StoreHealth health;
+  health.set_server_id(context_.get_server_id());
+  health.set_damaged_interval_count(std::max<uint64_t>(damage.get_intervals()->get_interval_count(),
+                                                       damage.has_damage() ? 1 : 0));
+  health.set_needs_replacement(damage.needs_replacement());
+  health.set_is_scrubbing(!progress.next_key().empty());
+  health.set_scrubbed_bytes(progress.scrubbed_bytes());
+  health.set_scrub_finish_time_ns(progress.finish_time_ns());
+  return health;
+}
+
+void StoreMaintenance::report_impairment() {
+  const storage::DamageRegistry& damage = store_.get_damage();
+  context_.set_store_impaired(damage.needs_replacement() || damage.lacks_required_key() ||
+                              (damage.has_damage() && repairer_.is_waiting_for_peer()));
+}
+
+void StoreMaintenance::permit_replacement(const Leadership& leadership) {
+  std::set<ServerId> follower_ids;
+  bool is_copying = false;
+  for (const auto& [follower_id, follower] : leadership.get_followers()) {
+    is_copying = is_copying || follower.get_minimum_snapshot_index().has_value();
+    if (follower.is_responsive() && needs_replacement(follower)) {
+      follower_ids.insert(follower_id);
+    }
+  }
+  std::erase_if(verified_follower_ids_, [&](ServerId id) { return !follower_ids.contains(id); });
+  if (follower_ids.empty() || scrubber_.is_pass_urgent() || store_.get_damage().has_damage()) {
+    return;
+  }
+  if (verified_follower_ids_.empty()) {
+    verified_follower_ids_ = follower_ids;
+    scrubber_.start_urgent_pass();
+  } else if (!is_copying) {
+    context_.add_message(*verified_follower_ids_.begin()).mutable_replacement_permit();
+  }
+}
+
+// Reads of the leader's damaged keys wait only while another member may take over.
+void StoreMaintenance::check_own_replacement(const Leadership& leadership) {
+  storage::DamageRegistry& damage = store_.get_damage();
+  if (!damage.needs_replacement() ||
+      std::ranges::any_of(leadership.get_followers(), [](const auto& element) {
+        return element.second.is_responsive() && !needs_replacement(element.second);
+      })) {
+    return;
+  }
+  for (const storage::KeyInterval& interval : damage.get_intervals()->list_intervals()) {
+    if (!interval.is_single_key()) {
+      damage.mark_unrepairable(interval.begin);
+    }
+  }
+}
+
+}  // namespace epochfs::raft

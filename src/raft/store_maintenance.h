@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+
+#include "raft/raft_core.h"
+#include "raft/repair_source.h"
+#include "raft/replicated_store.h"
+#include "raft/store_repairer.h"
+#include "raft/store_scrubber.h"
+
+namespace epochfs::raft {
+
+// Finds and removes the damage of one member's store, and reports it to the leader.
+//
+// A store whose damage no repair can remove is replaced by a snapshot. The follower keeps it until
+// the leader permits that. The leader does so for one follower at a time, and only after a scrub of
+// its own store that began after the follower's report and left no damage.
+class StoreMaintenance {
+ public:
+  // `on_ready` must schedule a call of continue_work.
+  StoreMaintenance(Runtime& runtime, RaftContext& context, RaftCore& core, ReplicatedStore& store,
+                   const Task& on_ready);
+
+  void advance_tick();
+  void continue_work();
+  void receive_message(const proto::RaftMessage& message);
+
+  [[nodiscard]] proto::StoreHealth get_health() const;
+
+ private:
+  void report_impairment();
+  void permit_replacement(const Leadership& leadership);
+  void check_own_replacement(const Leadership& leadership);
+
+  RaftContext& context_;
+  RaftCore& core_;
+  ReplicatedStore& store_;
+  StoreScrubber scrubber_;
+  StoreRepairer repairer_;
+  RepairSource source_;
+  uint64_t tick_count_ = 0;
+  // The followers that already needed a replacement when the latest urgent pass began.
+  std::set<ServerId> verified_follower_ids_;
+};
+
+}  // namespace epochfs::raft

@@ -1,0 +1,150 @@
+#include <gtest/gtest.h>
+
+#include "base/probe.h"
+#include "raft/replica_group.h"
+
+namespace epochfs::raft {
+namespace {
+
+using namespace std::chrono_literals;
+
+class RaftDamage : public testing::Test {
+ protected:
+  static ReplicaOptions make_options() {
+    ReplicaOptions options = make_small_replica_options();
+    options.scrub_bytes_per_second = 2 * kKiB;
+    options.scrub_interval = 10s;
+    return options;
+  }
+
+  void SetUp() override {
+    ASSERT_TRUE(group.commit_batches(100, 1000));
+    ASSERT_TRUE(group.wait_for_convergence());
+    for (const auto& [key, value] : group.get_history().get_expected_contents()) {
+      if (value.size() >= 1000) {
+        keys.push_back(key);
+      }
+    }
+    ASSERT_GT(keys.size(), 9);
+  }
+
+  void damage_keys(ServerId member_id, size_t first_index, bool needs_replacement = false) {
+    group.get_store(member_id).add_latent_damage(
+        {{keys[first_index], keys[first_index + 2]}, needs_replacement});
+  }
+
+  bool wait_for_damaged_count(int expected_count) {
+    return group.get_world().run_until(
+        [&] {
+          return std::ranges::count_if(std::array{0, 1, 2}, [&](ServerId member_id) {
+                   return group.is_running(member_id) && group.get_store(member_id).has_damage();
+                 }) == expected_count;
+        },
+        120s);
+  }
+
+  ReplicaGroup group{{.spare_count = 1, .replica = make_options(), .absence_delay = 20s}};
+  std::vector<std::string> keys;
+};
+
+TEST_F(RaftDamage, ScrubRepairsDifferentKeysOnEveryMemberWithoutASnapshot) {
+  const uint64_t snapshot_count = get_probe_counter("raft.snapshot_installed");
+  for (const ServerId member_id : {0, 1, 2}) {
+    damage_keys(member_id, size_t{3} * member_id);
+  }
+  ASSERT_TRUE(wait_for_damaged_count(0));
+  EXPECT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(get_probe_counter("raft.snapshot_installed"), snapshot_count);
+}
+
+TEST_F(RaftDamage, RepairKeepsTheWritesThatFollowThePeersCopy) {
+  std::optional<proto::RaftMessage> reply;
+  group.set_message_filter([&](ServerId, proto::RaftMessage& message) {
+    if (message.has_repair_reply()) {
+      reply = message;
+    }
+    return !message.has_repair_reply();
+  });
+  const std::string key = BatchHistory().make_batch(101, 0).writes(1).key();
+  group.get_store(1).get_damage().add_interval({key, key + "\x01"});
+  ASSERT_TRUE(group.get_world().run_until([&] { return reply.has_value(); }));
+  ASSERT_TRUE(group.commit_batches(1));
+  ASSERT_TRUE(group.get_world().run_until([&] { return group.get_batch_number(1) == 101; }));
+
+  group.get_replica(1).receive_message(*reply);
+  ASSERT_TRUE(wait_for_damaged_count(0));
+  EXPECT_TRUE(group.wait_for_convergence());
+}
+
+TEST_F(RaftDamage, ReadFailsOnlyOnceNoPresentMemberCanHaveACopy) {
+  const auto get_read_error = [&] { return group.get_store(0).read_value(keys[0]).error().code; };
+  damage_keys(0, 0);
+  damage_keys(1, 0);
+  group.crash_member(2);
+  EXPECT_EQ(get_read_error(), storage::kRepairPendingErrorCode);
+  group.get_world().run_for(15s);
+  EXPECT_EQ(get_read_error(), storage::kRepairPendingErrorCode);
+  group.get_world().run_for(15s);
+  EXPECT_EQ(get_read_error(), storage::kDamageErrorCode);
+
+  group.start_member(2);
+  ASSERT_TRUE(wait_for_damaged_count(0));
+  EXPECT_TRUE(group.wait_for_convergence());
+}
+
+TEST_F(RaftDamage, StoresAreReplacedFromTheIntactMember) {
+  damage_keys(0, 0, /*needs_replacement=*/true);
+  damage_keys(1, 3, /*needs_replacement=*/true);
+  ASSERT_TRUE(wait_for_damaged_count(0));
+  EXPECT_TRUE(group.wait_for_convergence());
+}
+
+TEST_F(RaftDamage, NoStoreIsReplacedWhileTheLeaderHasLatentDamage) {
+  const uint64_t replacement_count = get_probe_counter("raft.store_replaced");
+  damage_keys(0, 6, /*needs_replacement=*/true);
+  group.get_store(1).get_damage().require_replacement();
+  group.get_store(2).get_damage().require_replacement();
+  group.get_world().run_for(60s);
+  EXPECT_EQ(get_probe_counter("raft.store_replaced"), replacement_count);
+  EXPECT_TRUE(group.commit_batches(1));
+}
+
+TEST_F(RaftDamage, NewMemberCollectsAnIntactStoreWhenAllOthersNeedAReplacement) {
+  for (const ServerId member_id : {0, 1, 2}) {
+    damage_keys(member_id, size_t{3} * member_id, /*needs_replacement=*/true);
+  }
+  group.get_world().run_for(60s);
+  group.move_replicas({0, 1, 3});
+  ASSERT_TRUE(wait_for_damaged_count(0));
+  EXPECT_TRUE(group.wait_for_convergence());
+}
+
+TEST_F(RaftDamage, DamagedLeaderCopiesItsStoreOnlyToAMemberWithoutOne) {
+  group.crash_member(2);
+  ASSERT_TRUE(group.commit_batches(100, 1000));
+  for (const ServerId member_id : {0, 1}) {
+    group.get_store(member_id).get_damage().add_interval({keys[0], keys[2]});
+  }
+  group.start_member(2);
+  const uint64_t batch_number = group.get_batch_number(2);
+  group.get_world().run_for(30s);
+  EXPECT_EQ(group.get_batch_number(2), batch_number);
+
+  group.crash_member(2);
+  group.replace_disk(2, {});
+  group.start_member(2);
+  group.get_world().run_for(30s);
+  EXPECT_EQ(group.get_batch_number(2), 200);
+  EXPECT_FALSE(group.get_store(2).read_value(keys[1]));
+}
+
+TEST_F(RaftDamage, ScrubKeepsItsRate) {
+  const auto get_health = [&] { return group.get_replica(1).get_store_health(); };
+  ASSERT_TRUE(group.get_world().run_until([&] { return !get_health().is_scrubbing(); }));
+  ASSERT_TRUE(group.get_world().run_until([&] { return get_health().is_scrubbing(); }));
+  group.get_world().run_for(3s);
+  EXPECT_NEAR(static_cast<double>(get_health().scrubbed_bytes()), 6144, 1200);
+}
+
+}  // namespace
+}  // namespace epochfs::raft

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "simulated_cluster/simulated_cluster.h"
+#include "storage/damage_registry.h"
+
+namespace epochfs {
+
+// Adds latent damage to stores. It damages no key of a shard twice, and makes at most one of its
+// stores need a replacement, so all damage can be repaired.
+class StoreDamager {
+ public:
+  explicit StoreDamager(SimulatedCluster& cluster) : cluster_(cluster) {}
+
+  void damage_store(SimulatedHost& server, ShardId shard_id);
+  [[nodiscard]] bool has_damaged_stores() const { return !intervals_.empty(); }
+  // Fails while a running member of a shard has damage, latent or known.
+  [[nodiscard]] Result<void> check_repairs() const;
+
+ private:
+  SimulatedCluster& cluster_;
+  std::map<ShardId, storage::KeyIntervalSet> intervals_;
+  std::set<ShardId> replaced_shard_ids_;
+};
+
+}  // namespace epochfs
