@@ -42,6 +42,7 @@ class SimulatedMount::DaemonRuntime final : public net::ThreadedRuntime {
   void set_accept_handler(AcceptHandler handler) override {
     process->set_accept_handler(std::move(handler));
   }
+  void set_cluster_id(uint64_t cluster_id) override { process->set_cluster_id(cluster_id); }
   void run_serialized(absl::FunctionRef<void()> function) override { function(); }
   void run_after_unlock(Task action) override { action(); }
   void start_polling(Duration /*duration*/) override {}
