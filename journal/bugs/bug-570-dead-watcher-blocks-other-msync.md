@@ -1,6 +1,6 @@
 # Bug 570: a dead watcher blocks `msync` of an unrelated file
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -16,15 +16,17 @@ The write-backs of the watched file waited for its pending extension, in all run
 
 That of [bug 565](bug-565-recall-waits-for-other-write-back.md).
 
-## What remains
+Four blocked files with large write-backs, or 20 with small ones, then still used up the memory. So a write-back now stays
+on the disk while its file has a pending mutation, unless no other one is running.
 
-Four blocked files with large write-backs, or 20 with small ones, still use up the memory. Returning a started
-request to the disk was rejected: an earlier wait could resume it without its data.
+## Failed attempts
+
+Returning a started request to the disk was rejected: an earlier wait could resume it without its data.
 
 ## Tests
 
 `tests/reproducers/programs/dead_watcher_blocks_msync_of_other_file.py` showed the bug for the tester, and passed in
-one run with the fix. With `--many-files` it is an expected failure.
+one run with the fix. It passes with `--many-files` too.
 
 ## Cost
 

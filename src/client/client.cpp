@@ -58,6 +58,12 @@ class SessionClient final : public Client {
     }
   }
 
+  bool is_write_back_blocked(InodeId inode_id) override {
+    const Session* session = sessions_.get_session();
+    return session != nullptr && !session->lease.is_renewal_overdue() &&
+           session->pending_mutations.is_blocked(make_attribute_range(inode_id));
+  }
+
   bool may_have_holes(InodeId inode_id) override {
     Session* session = sessions_.get_session();
     Inode* inode = session != nullptr ? session->cache.find_inode(inode_id) : nullptr;

@@ -131,6 +131,8 @@ class Client {
 
   // Ends the reservation of a file's pages, if it has any; see Operation::reserve_pages.
   virtual void release_pages(InodeId inode_id) = 0;
+  // Whether a write-back of the file would now wait for a pending mutation of that file.
+  [[nodiscard]] virtual bool is_write_back_blocked(InodeId inode_id) = 0;
   // False only if the file has reserved pages, and no write below its size needs space.
   [[nodiscard]] virtual bool may_have_holes(InodeId inode_id) = 0;
   // Returns the last known state of the file's shard.

@@ -27,7 +27,8 @@ void FuseAdapter::attach_client(client::Client& client) {
   client_ = &client;
   process_checks_ = std::make_unique<ProcessChecks>(runtime_, client, kernel_);
   runner_ = std::make_unique<RequestRunner>(runtime_, client, coherence_);
-  write_back_queue_ = std::make_unique<WriteBackQueue>(runtime_, *runner_, options_.state_path);
+  write_back_queue_ =
+      std::make_unique<WriteBackQueue>(runtime_, client, *runner_, options_.state_path);
   coherence_.attach_client(client, [this](const RequestPointer& request, std::errc code) {
     if (code == std::errc{}) {
       runner_->run_request(std::static_pointer_cast<FuseRequest>(request));

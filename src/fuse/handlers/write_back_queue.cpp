@@ -19,6 +19,7 @@ constexpr uint64_t kMinChargeBytes = 64 * kKiB;
 constexpr uint64_t kFileLimitBytes = 4 * kMinChargeBytes;
 constexpr uint64_t kTotalLimitBytes = (3 * kMiB) + kMinChargeBytes;
 constexpr uint64_t kSmallRequestLimitBytes = 5 * kMiB;  // For one of at most kMinChargeBytes.
+constexpr Duration kBlockedPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kDiskTimeout = std::chrono::seconds(1);
 
 uint64_t get_charge_bytes(const FuseRequest& request) {
@@ -30,7 +31,7 @@ uint64_t get_charge_bytes(const FuseRequest& request) {
 // If the disk is full or hangs, exceeding the memory limit is better than losing the data.
 void WriteBackQueue::run_request(const FuseRequestPointer& request) {
   const uint64_t file_offset = file_bytes_;
-  if (has_memory_for(*request) || !store_data(request->data)) {
+  if (may_start_request(*request) || !store_data(request->data)) {
     start_request(request);
     return;
   }
@@ -40,7 +41,14 @@ void WriteBackQueue::run_request(const FuseRequestPointer& request) {
   runner_.hold_request(request);
 }
 
-bool WriteBackQueue::has_memory_for(const FuseRequest& request) const {
+// A pending mutation can last for a lease period, so only one request may wait for that in memory.
+bool WriteBackQueue::may_start_request(const FuseRequest& request) {
+  if (running_bytes_ != 0 && client_.is_write_back_blocked(request.file_id)) {
+    if (!poll_timer_.is_pending()) {
+      poll_timer_.start_once(kBlockedPollInterval, [this] { start_queued_requests(); });
+    }
+    return false;
+  }
   const auto file = running_bytes_by_file_.find(request.file_id);
   return (file == running_bytes_by_file_.end() || file->second < kFileLimitBytes) &&
          running_bytes_ < (get_charge_bytes(request) == kMinChargeBytes ? kSmallRequestLimitBytes
@@ -79,7 +87,7 @@ void WriteBackQueue::start_queued_requests() {
     auto next = queues_.upper_bound(previous_id);
     next = next == queues_.end() ? queues_.begin() : next;
     previous_id = next->first;
-    if (!has_memory_for(*next->second.front().request)) {
+    if (!may_start_request(*next->second.front().request)) {
       ++skipped_count;
       continue;
     }

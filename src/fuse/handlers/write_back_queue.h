@@ -10,8 +10,10 @@
 
 #include "base/file_descriptor.h"
 #include "base/lifetime.h"
+#include "client/client.h"
 #include "fuse/handlers/request_runner.h"
 #include "net/background_pool.h"
+#include "runtime/timer.h"
 
 namespace epochfs::fuse {
 
@@ -24,8 +26,12 @@ namespace epochfs::fuse {
 class WriteBackQueue {
  public:
   // The file is created in `directory_path` when it is first needed.
-  WriteBackQueue(Runtime& runtime, RequestRunner& runner, std::string directory_path)
-      : runtime_(runtime), runner_(runner), directory_path_(std::move(directory_path)) {}
+  WriteBackQueue(Runtime& runtime, client::Client& client, RequestRunner& runner,
+                 std::string directory_path)
+      : runtime_(runtime),
+        client_(client),
+        runner_(runner),
+        directory_path_(std::move(directory_path)) {}
 
   void run_request(const FuseRequestPointer& request);
 
@@ -36,7 +42,7 @@ class WriteBackQueue {
     uint64_t size_bytes = 0;
   };
 
-  [[nodiscard]] bool has_memory_for(const FuseRequest& request) const;
+  [[nodiscard]] bool may_start_request(const FuseRequest& request);
   void charge_memory(const FuseRequest& request);
   void release_memory(const FuseRequest& request);
   void start_request(const FuseRequestPointer& request);
@@ -45,6 +51,7 @@ class WriteBackQueue {
   [[nodiscard]] bool store_data(std::string_view data);
 
   Runtime& runtime_;
+  client::Client& client_;
   RequestRunner& runner_;
   std::string directory_path_;
   std::shared_ptr<FileDescriptor> file_;  // Only jobs use it.
@@ -55,6 +62,7 @@ class WriteBackQueue {
   InodeId last_loaded_id_ = 0;                           // The files take turns.
   std::map<InodeId, uint64_t> running_bytes_by_file_;
   uint64_t running_bytes_ = 0;
+  Timer poll_timer_{runtime_};
   Lifetime lifetime_;
   net::BackgroundPool writers_{"write-back"};
 };
