@@ -31,6 +31,13 @@ session that starts to wait. That change alone had made bug 891 more frequent; t
 | Drain with faster recalls or probes | 4.9 to 7.1 s |
 | Release | 0.2 s, in a first run at a load average of about 50 |
 
+The first version had a livelock, which 3 of 2,000 seeds of the kernel model showed when all had a capacity of 512 KiB. A
+call that reserves twice lost its first part at each recall, got the same space for the second, and was never refused.
+Waiting calls now renew their reservations when a release starts.
+
+A WRITE that waited for space used to end its announcement, so that a drain passed it at once. Another mount could then
+resize the file under its pages, which gave `EIO` in seed 6000000161. A drain now waits for that WRITE until its probe.
+
 Before Linux 6.16, a release must still pass the lock of the inode, behind which the kernel can queue a write-back. If no
 request names the holder of that lock and it sleeps for 1 s, the probe remains.
 
@@ -41,7 +48,7 @@ before its copy if it cannot. The range comes from the registers of the waiting 
 already read. That fix, which dropped the pages before each such write, is deleted. A file whose blocks are all known to
 be stored needs no range, so a file that the mount has written in order costs no read of `/proc`.
 
-A spliced or asynchronous write has no known range. It holds the space of one request, 1 MiB. Without that space it may
+A spliced or asynchronous write, or one of a 32-bit program, has no known range. It holds the space of one request, 1 MiB. Without that space it may
 still be an overwrite that needs none, so it proceeds: one file at a time, after its pages are dropped, and covered by the
 overdraft. With the overdraft exhausted, it proceeds only if the whole file is stored or preallocated.
 

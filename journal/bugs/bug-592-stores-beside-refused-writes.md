@@ -34,5 +34,5 @@ exception occurred in 72 runs. The script now runs on a tmpfs, with the same tim
 
 ## What remains
 
-By the code, nothing reserves the pages of a 32-bit program's write, or those after the first MiB of one asynchronous
-write. The overdraft covers 4 to 8 MiB of stores to them.
+By the code, nothing reserves the pages after the first MiB of one write that is asynchronous or from a 32-bit
+program. The overdraft covers 4 to 8 MiB of stores to them.

@@ -1,6 +1,6 @@
 # Bug 600: a write from untouched memory takes a commit per page
 
-Status: partly fixed.
+Status: fixed.
 
 Found by a reviewer (a model) of changed tests.
 
@@ -15,7 +15,8 @@ WRITE, and each extension waits for its commit and the watchers.
 
 ## Fix
 
-At the second such part, the daemon reads one byte of each page of the buffer in the background.
+At the second such part, the daemon reads one byte of each page of the buffer in the background. For an asynchronous
+write it reads the buffer of each submission that may include the offset. A completed submission then only costs a read.
 
 ## Tests
 
@@ -25,8 +26,3 @@ At the second such part, the daemon reads one byte of each page of the buffer in
 ## Cost
 
 None for a write that does not wait.
-
-## What remains
-
-An untraceable or asynchronous writer, for which that test is an expected failure. No WRITE shows whether it
-is the last of its call, so each must wait.

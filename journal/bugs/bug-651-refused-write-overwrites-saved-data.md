@@ -26,9 +26,9 @@ The announcement reserves the part below that end, or fails the call before its 
 
 By the code, the call can still change bytes beyond its count in a dirty page. None of these was reproduced:
 
-- A spliced or asynchronous write finds the file system full, and a store to its range falls between the announcement and the
+- A spliced, asynchronous or 32-bit write finds the file system full, and a store to its range falls between the announcement and the
   drop of its pages.
-- The space ends after the first MiB of one asynchronous write, or the program has 32 bits.
+- The space ends after the first MiB of one such write.
 - The write fails for another reason than space.
 
 ## Failed attempts

@@ -147,6 +147,8 @@ class Operation {
   [[nodiscard]] virtual bool has_waited() const = 0;
   // Whether a call of this attempt waits for a lease or for space, which other clients may hold.
   [[nodiscard]] virtual bool depends_on_other_clients() const = 0;
+  // Whether a call of this attempt waits for space.
+  [[nodiscard]] virtual bool is_waiting_for_space() const { return false; }
 
   // Not null from the call of a pending mutation on, and throughout the following attempt.
   //

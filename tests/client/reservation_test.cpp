@@ -1,5 +1,4 @@
 // What fallocate and reserved pages guarantee on a full file system.
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <array>
@@ -229,7 +228,7 @@ TEST(ReservedAmount, OverwriteCompletesBesideAppendsOnASlowLink) {
 }
 
 // The grant cannot pay for the overwrite, so it needs a reply that is current.
-TEST(ReservedAmount, OverwriteCompletesBesideOverwritesOnAFullFileSystem) {
+void check_overwrite_on_full_file_system(uint64_t offset) {
   SimulatedCluster cluster({.server_count = 1,
                             .shard_count = 1,
                             .edge_count = 0,
@@ -239,7 +238,8 @@ TEST(ReservedAmount, OverwriteCompletesBesideOverwritesOnAFullFileSystem) {
   const InodeId inode_id = writer.create_file("/d/file", make_content(kMiB + 1)).value();
   bool is_written = false;
   cluster.add_client().get_client().run_operation([&](Operation& operation) {
-    is_written = operation.write_data(inode_id, 0, std::string(kMiB, 'x'), {}).has_value();
+    is_written =
+        operation.write_data(inode_id, offset, std::string(kMiB - offset, 'x'), {}).has_value();
   });
   for (int count = 0; count < 1200 && !is_written; ++count) {
     writer.get_client().run_operation([inode_id](Operation& operation) {
@@ -247,9 +247,16 @@ TEST(ReservedAmount, OverwriteCompletesBesideOverwritesOnAFullFileSystem) {
     });
     cluster.run_for(100ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written) << "bug 353", "bug 353");
-  cluster.run_for(60s);
   EXPECT_TRUE(is_written);
+  cluster.run_for(60s);
+}
+
+TEST(ReservedAmount, OverwriteCompletesBesideOverwritesOnAFullFileSystem) {
+  check_overwrite_on_full_file_system(0);
+}
+
+TEST(ReservedAmount, UnalignedOverwriteCompletesBesideOverwritesOnAFullFileSystem) {
+  check_overwrite_on_full_file_system(1);
 }
 
 TEST(ReservedAmount, IsExactlyWhatAnotherMountsShortBlocksAndUnlistedHolesLack) {

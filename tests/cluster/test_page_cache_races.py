@@ -392,7 +392,8 @@ def test_store_to_an_unread_page_during_its_zeroing_is_kept(shared_cluster, dire
             pytest.fail(f"the store is lost: {exit_code=} {last_byte=}")
 
 
-def test_write_from_absent_pages_waits_for_watchers_a_few_times(directories):
+@pytest.mark.parametrize("is_asynchronous", [False, True])
+def test_write_from_absent_pages_waits_for_watchers_a_few_times(directories, is_asynchronous):
     def get_wait_count():
         return get_mount_status(directory)["probes"].get("client.resize_waits_for_watchers", 0)
 
@@ -407,6 +408,10 @@ def test_write_from_absent_pages_waits_for_watchers_a_few_times(directories):
         with suppress(OSError):  # The kernel may lack huge pages.
             buffer.madvise(mmap.MADV_NOHUGEPAGE)
         start_count = get_wait_count()
-        writer.write(memoryview(buffer)[1:])
+        if is_asynchronous:
+            data_type = ctypes.c_char * (len(buffer) - 1)
+            submit_transfer(IOCB_CMD_PWRITE, writer.fileno(), data_type.from_buffer(buffer, 1), 0)
+        else:
+            writer.write(memoryview(buffer)[1:])
         assert fcntl.ioctl(watcher, termios.FIONREAD, bytes(4)) == struct.pack("i", len(buffer) - 1)
         assert 0 < get_wait_count() - start_count < page_count // 2

@@ -210,6 +210,19 @@ TEST_P(FullFileSystem, AWriteGetsTheSpaceOfItsFilesPagesWithoutAProbe) {
   EXPECT_EQ(get_probe_counter("fuse.lock_holder_probed"), probe_count);
 }
 
+// The write reserves the rest of the previous last block, and then its own. Only one of them fits.
+TEST_P(FullFileSystem, AWriteThatReservesTwiceIsRefusedInsteadOfRepeated) {
+  const File& file = add_sparse_file(1, 0, "o");
+  fill_file_system();
+  const uint64_t filler_bytes = remote_.get_attributes("/d/filler").value().status.size_bytes();
+  ASSERT_OK(
+      remote_.set_attributes("/d/filler", {.size_bytes = filler_bytes - (3 * kBlockBytes / 2)}));
+  run_thread([&] {
+    EXPECT_THAT(write_file(file, kBlockBytes, std::string(kBlockBytes, 'w')),
+                FailsWith(std::errc::no_space_on_device));
+  });
+}
+
 TEST_P(FullFileSystem, AStoreBesideAWaitingWriteGetsTheSpaceOfCachedHoles) {
   const File& file = hold_space();
   start_thread([&] {

@@ -172,7 +172,21 @@ Duration RecallHandler::get_recall_delay(const PendingRecall& pending) const {
       end_time = read_end_time;
     }
   }
-  return std::min(end_time, pending.arrival_time + kMaxDeferralDuration) - now;
+  end_time = std::min(end_time, pending.arrival_time + kMaxDeferralDuration);
+  for (const RecallDelay& delay : delays_) {
+    if (!delay.request->is_finished() &&
+        is_recalled(pending.recall, {delay.inode_id, kStatusPosition})) {
+      end_time = std::max(end_time, pending.arrival_time + delay.max_delay);
+    }
+  }
+  return end_time - now;
+}
+
+void RecallHandler::delay_recalls(InodeId inode_id, SharedOutcome request, Duration max_delay) {
+  std::erase_if(delays_, [&](const RecallDelay& delay) {
+    return delay.request->is_finished() || delay.request == request;
+  });
+  delays_.push_back({inode_id, std::move(request), max_delay});
 }
 
 bool RecallHandler::is_ready(RecallIterator pending) const {

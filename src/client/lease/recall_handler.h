@@ -43,6 +43,9 @@ class RecallHandler {
       : session_(std::move(dependencies)), deferral_timer_(session_.context.runtime) {}
 
   void receive_recall(ShardId shard_id, const proto::Recall& recall);
+  // Delays each recall of the file until the reply to `request`, but by at most `max_delay`. That
+  // reply must not depend on a recall.
+  void delay_recalls(InodeId inode_id, SharedOutcome request, Duration max_delay);
   // Call it when the result of `should_defer` may have changed.
   void start_ready_recalls();
   // Whether a recall of the object is waiting for the write-back of the upper cache.
@@ -67,10 +70,16 @@ class RecallHandler {
   };
   using RecallIterator = std::list<PendingRecall>::iterator;
 
+  struct RecallDelay {
+    InodeId inode_id = 0;
+    SharedOutcome request;
+    Duration max_delay{};
+  };
+
   // Tells the components that adapt to other sessions which objects those need.
   void record_required_recall(PendingRecall& pending);
-  // Returns how long the recall should still wait for a grant that it has overtaken, or for
-  // ActiveReads.
+  // Returns how long the recall should still wait for a grant that it has overtaken, for
+  // ActiveReads or for delay_recalls.
   [[nodiscard]] Duration get_recall_delay(const PendingRecall& pending) const;
   [[nodiscard]] bool is_ready(RecallIterator pending) const;
   void apply_update(RecallIterator pending);
@@ -89,6 +98,7 @@ class RecallHandler {
 
   Dependencies session_;
   std::list<PendingRecall> recalls_;  // In order of arrival.
+  std::vector<RecallDelay> delays_;
   ActiveReads active_reads_;
   Timer deferral_timer_;
   Lifetime lifetime_;

@@ -14,6 +14,7 @@ void SpaceRecallHandler::receive_recall(ShardId shard_id, const proto::SpaceReca
   }
   session_.pipeline.request_flush(session_.pipeline.get_accepted_sequence());
   recalls_.push_back({shard_id, ++recall_count_, recall});
+  const size_t previous_release_count = recall_numbers_.size();
   for (const auto& [inode_id, reservation] : session_.cache.get_page_reservations()) {
     // Pages that hold no grant may still occupy the reservation of the file, which a write needs.
     if ((reservation.total_growth.size_bytes != 0 || reservation.held_bytes != 0) &&
@@ -21,6 +22,11 @@ void SpaceRecallHandler::receive_recall(ShardId shard_id, const proto::SpaceReca
         recall_numbers_.emplace(inode_id, recall_count_).second) {
       start_release(inode_id);
     }
+  }
+  // A waiting operation keeps what it has reserved. Otherwise, one that reserves twice could get
+  // the same space for each part in turn, and never be refused.
+  if (recall_numbers_.size() != previous_release_count) {
+    session_.retry_all_operations();
   }
   answer_recalls();
 }

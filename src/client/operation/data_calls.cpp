@@ -23,6 +23,8 @@ namespace {
 
 // Other clients can outdate each query. After this many, a call continues with lower bounds.
 constexpr int kMaxLengthQueryCount = 3;
+// After this many outdated downloads of its partial blocks, a write delays the recalls of its file.
+constexpr int kMaxOutdatedDownloadCount = 2;
 
 // Returns the blocks that punching `range` frees. The last block of the file is only zeroed if a
 // reserved range continues in it, because storing it again would need more space.
@@ -69,6 +71,12 @@ Result<void> authorize_write(CredentialRights rights, const proto::Access& acces
   proto::Access after = access;
   remove_privileges(after, mode_bits_to_clear);
   return rights.authorize_update({.before = &access, .after = after, .changes_data = true});
+}
+
+// Each change by another client outdates the reply to `request`. With a round trip above the usual
+// deferral of a recall, a series of them would starve the call.
+void keep_lease_until_reply(Session& session, InodeId inode_id, const SharedOutcome& request) {
+  session.recalls.delay_recalls(inode_id, request, session.lease.get_remaining_duration() / 4);
 }
 
 }  // namespace
@@ -153,6 +161,9 @@ Result<const StoredLengthQuery*> OperationAttempt::wait_for_stored_lengths(const
   }
   if (const SharedOutcome request =
           query->continue_query(session_->blocks, session_->requester, inode, run)) {
+    if (must_be_exact) {
+      keep_lease_until_reply(*session_, inode.inode_id, request);
+    }
     return request->error ? tl::unexpected(*request->error) : wait_in_queue(request->waiters);
   }
   return query.get();
@@ -209,6 +220,17 @@ Result<void> OperationAttempt::adjust_page_reservation(Inode& inode, uint64_t si
   }
   plan.update_pages(session_->grants);
   return {};
+}
+
+Result<void> OperationAttempt::wait_for_written_blocks(Inode& inode,
+                                                       std::span<const BlockRun> runs) {
+  Result<void> result = wait_for_blocks(inode, runs);
+  if (!result && state_.block_round_count > kMaxOutdatedDownloadCount) {
+    for (const SharedOutcome& request : state_.block_requests) {
+      keep_lease_until_reply(*session_, inode.inode_id, request);
+    }
+  }
+  return result;
 }
 
 Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
@@ -268,7 +290,7 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
         (session_->blocks.has_blocks(*inode, run) ? runs : unloaded_runs).push_back(run);
       }
     }
-    RETURN_IF_ERROR(wait_for_blocks(*inode, runs));
+    RETURN_IF_ERROR(wait_for_written_blocks(*inode, runs));
   }
   // A block that is not loaded counts as empty. That must neither leave the file's reservation
   // unconsumed, nor exceed that of the pages, nor fail a write that needs no space.

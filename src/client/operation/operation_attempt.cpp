@@ -277,7 +277,7 @@ Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs,
   if (missing == costs.end()) {
     return {};
   }
-  depends_on_other_clients_ = true;
+  depends_on_other_clients_ = lacks_space_ = true;
   const SharedOutcome& previous = state_.space_request;
   if (previous && !previous->is_finished()) {
     return wait_for_retry();

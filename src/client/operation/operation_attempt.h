@@ -49,6 +49,7 @@ class OperationAttempt final : public Operation {
 
   [[nodiscard]] bool has_waited() const override { return has_waited_; }
   [[nodiscard]] bool depends_on_other_clients() const override { return depends_on_other_clients_; }
+  [[nodiscard]] bool is_waiting_for_space() const override { return is_waiting_ && lacks_space_; }
   [[nodiscard]] const PendingMutation* get_pending_mutation() const override {
     return state_.replay ? state_.replay->get_pending_mutation() : nullptr;
   }
@@ -111,6 +112,8 @@ class OperationAttempt final : public Operation {
   // has changed to `size_bytes`.
   Result<void> adjust_page_reservation(Inode& inode, uint64_t size_bytes,
                                        bool is_truncation = false);
+  // Like wait_for_blocks, for the partial blocks of a write.
+  Result<void> wait_for_written_blocks(Inode& inode, std::span<const BlockRun> runs);
   // Succeeds once the result has the lengths of `run`. A call may ask for only one run.
   Result<const StoredLengthQuery*> wait_for_stored_lengths(const Inode& inode, const BlockRun& run,
                                                            bool must_be_exact = false);
@@ -161,6 +164,7 @@ class OperationAttempt final : public Operation {
   EntryCheck entry_check_;
   bool has_waited_;
   bool depends_on_other_clients_ = false;
+  bool lacks_space_ = false;
   bool is_waiting_ = false;
   bool has_mutated_ = false;
   bool is_status_lease_optional_ = false;

@@ -269,7 +269,9 @@ void Coherence::record_announcement(const Request& request, InodeId inode_id, ui
   std::ignore = begin_lease_timeout();
 }
 
-// Follows an attempt of a cached WRITE or a FALLOCATE. No drain may wait for another lease.
+// Follows an attempt of a cached WRITE or a FALLOCATE. No drain may wait for another lease. It
+// waits for space until its probe, because another client could otherwise resize the file under the
+// pages of the call.
 void Coherence::record_announced_request(const Request& request, bool waits_for_lease) {
   if (waits_for_lease) {
     end_announced_write(request.file_id);

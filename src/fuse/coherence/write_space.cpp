@@ -40,9 +40,8 @@ Result<void> Coherence::find_write_range(Request& request, InodeId inode_id) {
   }
   request.is_classified = true;
   const CallRegisters registers = parse_call_registers(call.registers).value_or(CallRegisters{});
-  if ((call.data_change != DataChange::kAtOffset || registers.number == SYS_fallocate) &&
-      parse_write_position(call.registers, /*has_append_flag=*/false) !=
-          WritePosition::kAsynchronous) {
+  if (call.data_change == DataChange::kNone || call.data_change == DataChange::kAppend ||
+      registers.number == SYS_fallocate) {
     return {};
   }
   request.writing_call = std::make_shared<SystemCall>(call);
