@@ -28,6 +28,13 @@ One hazard appeared in the design. A server that started empty can lead before i
 the edges for the logs of id 0, found none, and ended the session without its saved epochs. So a term takes the id from the
 shard's own map.
 
+Two more followed from a server that the operator misses:
+
+- Commands first took the id of their first map. If that came from the missed server, all others refused them. They now name an id only for
+  the test of a backup.
+- A release before 0.3.0 stores any newer map, with the fields that it does not know. After its upgrade, the missed server would have had the
+  new id beside its old replicas. The file's format line therefore has a suffix that only newer releases write.
+
 ## What was deleted
 
 - `ClusterCopyFilter`, in which added servers compared bootstrap addresses and polled each other. A server now refuses to start if

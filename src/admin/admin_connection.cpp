@@ -48,7 +48,9 @@ Result<std::unique_ptr<AdminConnection>> AdminConnection::create(
     return make_error(std::errc::protocol_error, "the server sent an invalid cluster map");
   }
   connection->cluster_map_ = reply.cluster_map();
-  if (net::ThreadedRuntime& runtime = connection->runtime_; has_cluster_id(reply.cluster_map())) {
+  // Any other map may be from the one server that a restore has missed, which must not block
+  // commands.
+  if (net::ThreadedRuntime& runtime = connection->runtime_; is_backup_test(reply.cluster_map())) {
     runtime.run_serialized([&] { runtime.set_cluster_id(get_cluster_id(reply.cluster_map())); });
   }
   return connection;

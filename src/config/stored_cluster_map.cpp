@@ -23,8 +23,13 @@ constexpr std::string_view kPlanFormatLine = "epochfs restore plan version 1\n";
 constexpr size_t kChecksumLineBytes = 17;
 
 // The line names the version of all the server's data, so that an older release refuses to start.
-std::string make_format_line(uint32_t format_version) {
-  return fmt::format("epochfs cluster map version {}\n", format_version);
+std::string make_format_line(uint32_t format_version, bool is_restored) {
+  return fmt::format("epochfs cluster map version {}{}\n", format_version,
+                     is_restored ? " restored" : "");
+}
+
+std::string make_format_line(const proto::ClusterMap& map) {
+  return make_format_line(get_announced_format_version(map), map.has_restore_plan());
 }
 
 // Every format version starts with this line.
@@ -65,8 +70,7 @@ Result<void> check_restore_plan(const proto::ClusterMap& map, const proto::Resto
 Result<void> store_cluster_map(const std::filesystem::path& data_directory,
                                const proto::ClusterMap& map) {
   return replace_file(data_directory / kFileName,
-                      prepend_checksum(make_format_line(get_announced_format_version(map)) +
-                                       serialize_message(map)));
+                      prepend_checksum(make_format_line(map) + serialize_message(map)));
 }
 
 Result<std::optional<proto::ClusterMap>> load_stored_cluster_map(
@@ -86,9 +90,10 @@ Result<std::optional<proto::ClusterMap>> load_stored_cluster_map(
   }
   proto::ClusterMap map;
   const std::string format_line = body.substr(0, body.find('\n') + 1);
+  const bool is_restored = format_line.ends_with(" restored\n");
   bool is_known_line = false;
   for (uint32_t format_version = 1; format_version <= kLatestFormatVersion; ++format_version) {
-    is_known_line = is_known_line || format_line == make_format_line(format_version);
+    is_known_line = is_known_line || format_line == make_format_line(format_version, is_restored);
   }
   if (!is_known_line || !map.ParseFromString(body.substr(format_line.size())) ||
       !is_valid_cluster_map(map)) {
@@ -102,8 +107,15 @@ Result<std::optional<proto::ClusterMap>> load_stored_cluster_map(
                       "path={:?} has format_version={}, expected a version from 1 to {}",
                       path.string(), format_version, kLatestFormatVersion);
   }
+  // An older release checks no cluster id, so it can store this map beside the original's replicas.
+  if (map.has_restore_plan() && !is_restored) {
+    return make_error(std::errc::invalid_argument,
+                      "an older release has written the map of a restored cluster to path={:?}. "
+                      "Empty the data directory",
+                      path.string());
+  }
   // An older release stores the map of a newer cluster under a line that it accepts itself.
-  if (format_line != make_format_line(format_version)) {
+  if (format_line != make_format_line(map)) {
     RETURN_IF_ERROR(store_cluster_map(data_directory, map));
   }
   return map;

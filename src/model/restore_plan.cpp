@@ -25,7 +25,7 @@ proto::ClusterMap apply_restore_plan(proto::ClusterMap map, const proto::Restore
     }
   }
   // The edges stay with the original, unless that is replaced.
-  if (plan.replaced_cluster_ids().empty()) {
+  if (is_backup_test(map)) {
     for (proto::Site& site : *map.mutable_sites()) {
       site.clear_edge_addresses();
       site.set_is_administered(true);

@@ -18,6 +18,10 @@ namespace epochfs {
   return map.version() != 0 || map.has_restore_plan();
 }
 
+[[nodiscard]] inline bool is_backup_test(const proto::ClusterMap& map) {
+  return map.has_restore_plan() && map.restore_plan().replaced_cluster_ids().empty();
+}
+
 [[nodiscard]] bool replaces_cluster(const proto::ClusterMap& map, uint64_t cluster_id);
 
 // Returns the map of the restored cluster, or `map` if it already has the id of `plan`. The version

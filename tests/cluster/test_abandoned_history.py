@@ -71,3 +71,26 @@ def test_server_refuses_a_replica_of_an_abandoned_history(start_cluster, tmp_pat
 
     log = (cluster.directory / "log/server-0.log").read_text()
     assert 'shard-0" does not share the history' in log
+
+
+def test_first_listed_server_with_the_original_disk_blocks_no_command(start_cluster, tmp_path):
+    cluster = start_cluster(servers=3, shards=1, edges=0, mounts=1, rtt="2ms")
+    (cluster.mounts[0] / "file").write_text("abandoned")
+    cluster.down()
+    shutil.copytree(cluster.directory / "data/server-0", tmp_path / "abandoned")
+    cluster.restore_servers(tmp_path / "restore.plan")
+    cluster.up()
+    (cluster.mounts[0] / "file").write_text("restored")
+    cluster.kill_node("mount-0", signal.SIGTERM)
+    cluster.kill_node("server-0", signal.SIGTERM)
+    cluster.delete_node_state("server-0")
+    shutil.move(tmp_path / "abandoned", cluster.directory / "data/server-0")
+    cluster.up()
+
+    assert (cluster.mounts[0] / "file").read_text() == "restored"
+    wait_until(lambda: get_membership(cluster)["servers"][0]["state"] == "down")
+
+    cluster.kill_node("server-0", signal.SIGTERM)
+    cluster.delete_node_state("server-0")
+    cluster.up()
+    wait_until(lambda: get_membership(cluster)["shards"][0]["state"] == "healthy")

@@ -38,6 +38,20 @@ TEST(StoredClusterMap, NewerMapUnderTheLineOfAnOlderReleaseIsAcceptedAndRewritte
   EXPECT_THAT(read_whole_file(path).value(), testing::HasSubstr("cluster map version 3\n"));
 }
 
+TEST(StoredClusterMap, RestoredMapThatAnOlderReleaseHasWrittenIsRefused) {
+  const TemporaryDirectory directory;
+  proto::ClusterMap map = load_cluster_config(EXAMPLE_CONFIG_PATH).value().cluster_map;
+  map.mutable_restore_plan()->set_cluster_id(1);
+  ASSERT_TRUE(store_cluster_map(directory.get_path(), map));
+  EXPECT_TRUE(load_stored_cluster_map(directory.get_path()));
+
+  const std::string body = "epochfs cluster map version 1\n" + map.SerializeAsString();
+  ASSERT_TRUE(
+      replace_file(directory.get_path() / "cluster-map",
+                   fmt::format("{:016x}\n{}", XXH3_64bits(body.data(), body.size()), body)));
+  EXPECT_FALSE(load_stored_cluster_map(directory.get_path()));
+}
+
 TEST(StoredClusterMap, FormatLineNamesTheFormatVersionOfTheMap) {
   const TemporaryDirectory directory;
   proto::ClusterMap map = load_cluster_config(EXAMPLE_CONFIG_PATH).value().cluster_map;
