@@ -1,5 +1,6 @@
 """Rolling restarts, and the data of earlier releases."""
 
+import fcntl
 import itertools
 import json
 import os
@@ -69,11 +70,16 @@ def test_rolling_restart_under_load_causes_no_error(start_cluster):
     cluster.check_file_system(0)
 
 
+@pytest.fixture(params=sorted(ARCHIVE_DIRECTORY.glob("*.tar.xz")), ids=lambda path: path.name)
+def archive(request):
+    """Locks the archive, whose cluster has fixed addresses. List it before start_cluster."""
+    with open(request.param, "rb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield request.param
+
+
 @needs_root
-@pytest.mark.parametrize(
-    "archive", sorted(ARCHIVE_DIRECTORY.glob("*.tar.xz")), ids=lambda path: path.name
-)
-def test_stored_cluster_of_each_release_opens(start_cluster, tmp_path, archive):
+def test_stored_cluster_of_each_release_opens(archive, start_cluster, tmp_path):
     subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
 
     cluster = start_cluster(tmp_path)
@@ -86,10 +92,7 @@ def test_stored_cluster_of_each_release_opens(start_cluster, tmp_path, archive):
 
 
 @needs_root
-@pytest.mark.parametrize(
-    "archive", sorted(ARCHIVE_DIRECTORY.glob("*.tar.xz")), ids=lambda path: path.name
-)
-def test_backup_of_each_release_can_be_restored(start_cluster, tmp_path, archive):
+def test_backup_of_each_release_can_be_restored(archive, start_cluster, tmp_path):
     subprocess.run(["tar", "-xf", archive, "-C", tmp_path, "--exclude=./data/edge-0"], check=True)
     Cluster(tmp_path).restore_servers(tmp_path / "restore.plan")
 
