@@ -6,7 +6,6 @@
 
 #include <sstream>
 #include <string>
-#include <utility>
 
 #include "system/detached_mount.h"
 
@@ -22,10 +21,7 @@ Result<FileDescriptor> open_connection_file(const system::MountEntry& mount,
   std::istringstream(mount.device_number) >> major_number >> separator >> minor_number;
   const std::string name =
       fmt::format("{}/{}", major_number << kMinorBitCount | minor_number, file_name);
-  Result<FileDescriptor> own_mount = system::make_detached_mount("fusectl", {});
-  const FileDescriptor directory =
-      own_mount ? std::move(*own_mount)
-                : FileDescriptor(open("/sys/fs/fuse/connections", O_PATH | O_CLOEXEC));
+  ASSIGN_OR_RETURN(const FileDescriptor directory, system::make_detached_mount("fusectl", {}));
   FileDescriptor file(openat(directory.get(), name.c_str(), flags | O_CLOEXEC));
   if (!file.is_valid()) {
     return make_system_error(fmt::format("cannot open /sys/fs/fuse/connections/{}", name));

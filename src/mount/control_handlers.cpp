@@ -56,7 +56,7 @@ void handle_status(const std::vector<std::string>& subdirectory_names, fuse::Fus
                    const ControlRequest& request, ControlReplyCallback on_reply) {
   const client::ClientStatus status = adapter.get_client().get_status();
   // Other users could learn names from directories that they may not list.
-  const bool includes_paths = request.is_from_owner || status.sole_user_id == request.user_id;
+  const bool includes_paths = request.is_from_root || status.sole_user_id == request.user_id;
   std::vector<std::string> names;
   if (includes_paths) {
     names = subdirectory_names;
@@ -83,9 +83,8 @@ void handle_status(const std::vector<std::string>& subdirectory_names, fuse::Fus
 
 void handle_recover(fuse::FuseAdapter& adapter, const ControlRequest& request,
                     ControlReplyCallback on_reply) {
-  if (!request.is_from_owner) {
-    on_reply(make_error(std::errc::operation_not_permitted,
-                        "only root and the user who mounted may recover"));
+  if (!request.is_from_root) {
+    on_reply(make_error(std::errc::operation_not_permitted, "only root may recover"));
     return;
   }
   if (const auto loss = adapter.get_client().get_status().history_loss) {
@@ -104,9 +103,8 @@ void handle_recover(fuse::FuseAdapter& adapter, const ControlRequest& request,
 // reason to leave the committed state unchecked.
 void handle_fsck(fuse::FuseAdapter& adapter, const ControlRequest& request,
                  ControlReplyCallback on_reply) {
-  if (!request.is_from_owner) {
-    on_reply(make_error(std::errc::operation_not_permitted,
-                        "only root and the user who mounted may run a check"));
+  if (!request.is_from_root) {
+    on_reply(make_error(std::errc::operation_not_permitted, "only root may run a check"));
     return;
   }
   const auto encode_report = [](const client::CheckReport& report) {
@@ -154,7 +152,7 @@ void handle_warmup(fuse::FuseAdapter& adapter, const ControlRequest& request,
   std::vector<InodeId> unknown_ids;
   std::erase_if(*ranges, [&](const client::DataRange& range) {
     const bool is_unknown =
-        !request.is_from_owner &&
+        !request.is_from_root &&
         adapter.get_coherence().get_inodes().find_inode(range.inode_id) == nullptr;
     if (is_unknown) {
       unknown_ids.push_back(range.inode_id);

@@ -40,8 +40,6 @@ std::string get_default_name(const system::MountEntry& mount) {
   return "epochfs/" + mount.device_number;
 }
 
-bool is_owner_or_root(uid_t user_id, uid_t owner_id) { return user_id == 0 || user_id == owner_id; }
-
 bool set_send_timeout(const FileDescriptor& socket, const timeval& timeout) {
   return setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout)) == 0;
 }
@@ -69,14 +67,13 @@ Result<uid_t> get_peer_user_id(int socket) {
   return credentials.uid;
 }
 
-// Fails with EPERM if the listener is neither root nor the owner of `mount`.
-Result<FileDescriptor> connect_to_name(const system::MountEntry& mount, const std::string& name) {
+// Fails with EPERM if the listener is not root.
+Result<FileDescriptor> connect_to_name(const std::string& name) {
   ASSIGN_OR_RETURN(FileDescriptor socket, open_socket(name, connect));
   ASSIGN_OR_RETURN(const uid_t user_id, get_peer_user_id(socket.get()));
-  if (!is_owner_or_root(user_id, mount.owner_id)) {
+  if (user_id != 0) {
     return make_error(std::errc::operation_not_permitted,
-                      "control socket @{} belongs to user_id={}; expected {}", name, user_id,
-                      mount.owner_id);
+                      "control socket @{} belongs to user_id={}; expected 0", name, user_id);
   }
   return socket;
 }
@@ -95,10 +92,10 @@ std::set<std::string> list_abstract_names(const std::string& prefix) {
 
 Result<FileDescriptor> connect_to_daemon(const system::MountEntry& mount) {
   const std::string default_name = get_default_name(mount);
-  Result<FileDescriptor> socket = connect_to_name(mount, default_name);
+  Result<FileDescriptor> socket = connect_to_name(default_name);
   if (!socket) {
     for (const std::string& name : list_abstract_names(default_name + '/')) {
-      if (Result<FileDescriptor> alternative = connect_to_name(mount, name)) {
+      if (Result<FileDescriptor> alternative = connect_to_name(name)) {
         return alternative;
       }
     }
@@ -110,7 +107,7 @@ Result<FileDescriptor> connect_to_daemon(const system::MountEntry& mount) {
 Result<FileDescriptor> bind_listener(const system::MountEntry& mount) {
   const std::string default_name = get_default_name(mount);
   Result<FileDescriptor> listener = open_socket(default_name, bind);
-  if (listener || connect_to_name(mount, default_name)) {
+  if (listener || connect_to_name(default_name)) {
     return listener;
   }
   std::random_device random;
@@ -176,14 +173,13 @@ Result<std::unique_ptr<ControlServer>> ControlServer::start(const system::MountE
   if (listen(listener->get(), SOMAXCONN) != 0) {
     return make_system_error("cannot listen on the control socket");
   }
-  return std::unique_ptr<ControlServer>(new ControlServer(std::move(*listener), mount.owner_id,
-                                                          admits_all_users, std::move(handlers)));
+  return std::unique_ptr<ControlServer>(
+      new ControlServer(std::move(*listener), admits_all_users, std::move(handlers)));
 }
 
-ControlServer::ControlServer(FileDescriptor listener, uid_t owner_id, bool admits_all_users,
+ControlServer::ControlServer(FileDescriptor listener, bool admits_all_users,
                              ControlHandlers handlers)
     : listener_(std::move(listener)),
-      owner_id_(owner_id),
       admits_all_users_(admits_all_users),
       handlers_(std::move(handlers)),
       accept_thread_([this] { accept_connections(); }) {}
@@ -232,13 +228,13 @@ void ControlServer::accept_connections() {
 
 bool ControlServer::has_peer_capacity(uid_t user_id) const {
   return std::ranges::count(peers_, user_id, &Peer::user_id) < kMaxPeerCountPerUser &&
-         (is_owner_or_root(user_id, owner_id_) || peers_.size() < kMaxPeerCount);
+         (user_id == 0 || peers_.size() < kMaxPeerCount);
 }
 
 Result<json> ControlServer::serve_request(int socket, uid_t user_id) const {
   ASSIGN_OR_RETURN(json message, receive_message(socket, kMaxRequestBytes));
-  const bool is_from_owner = is_owner_or_root(user_id, owner_id_);
-  if (!is_from_owner && !admits_all_users_) {
+  const bool is_from_root = user_id == 0;
+  if (!is_from_root && !admits_all_users_) {
     return make_error(std::errc::permission_denied, "user_id={} may not use this mount", user_id);
   }
   const json& command = message["command"];
@@ -249,7 +245,7 @@ Result<json> ControlServer::serve_request(int socket, uid_t user_id) const {
   }
   const auto promise = std::make_shared<std::promise<Result<json>>>();
   std::future<Result<json>> future = promise->get_future();
-  handler->second({std::move(message["arguments"]), is_from_owner, user_id},
+  handler->second({std::move(message["arguments"]), is_from_root, user_id},
                   [promise](Result<json> result) { promise->set_value(std::move(result)); });
   while (future.wait_for(kHangupPollInterval) != std::future_status::ready) {
     pollfd hangup{socket, POLLRDHUP, 0};

@@ -25,7 +25,7 @@ namespace epochfs::mount {
 
 struct ControlRequest {
   nlohmann::json arguments;
-  bool is_from_owner = false;  // From root or from the user who mounted.
+  bool is_from_root = false;
   uid_t user_id = 0;
 };
 
@@ -37,7 +37,7 @@ using ControlHandlers = std::map<std::string, ControlHandler>;  // By command na
 
 class ControlServer {
  public:
-  // Unless `admits_all_users`, only the owner of `mount` and root are served.
+  // Unless `admits_all_users`, only root is served.
   [[nodiscard]] static Result<std::unique_ptr<ControlServer>> start(const system::MountEntry& mount,
                                                                     bool admits_all_users,
                                                                     ControlHandlers handlers);
@@ -52,16 +52,14 @@ class ControlServer {
     std::jthread thread;
   };
 
-  ControlServer(FileDescriptor listener, uid_t owner_id, bool admits_all_users,
-                ControlHandlers handlers);
+  ControlServer(FileDescriptor listener, bool admits_all_users, ControlHandlers handlers);
 
   void accept_connections();
-  // Other users cannot exhaust the connections of root and the owner.
+  // Other users cannot exhaust the connections of root.
   [[nodiscard]] bool has_peer_capacity(uid_t user_id) const;
   [[nodiscard]] Result<nlohmann::json> serve_request(int socket, uid_t user_id) const;
 
   FileDescriptor listener_;
-  uid_t owner_id_;
   bool admits_all_users_;
   ControlHandlers handlers_;
   std::list<Peer> peers_;

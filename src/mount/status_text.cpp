@@ -241,7 +241,7 @@ std::string format_status(const json& status) {
   text += format_waits(status);
   text += format_holders(status);
   if (!status.at("includes_paths").get<bool>()) {
-    text += format_row("Path", "only root and the owner of this mount see paths");
+    text += format_row("Path", "only root and the credential's user see paths");
   }
   text += format_cluster(status.at("cluster"));
   for (const json& server : status.value("awaited_servers", json::array())) {

@@ -1,9 +1,7 @@
 #include "system/mount_table.h"
 
 #include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <deque>
@@ -16,16 +14,6 @@ namespace {
 constexpr size_t kDeviceFieldIndex = 2;
 constexpr size_t kRootPathFieldIndex = 3;
 constexpr size_t kMountPathFieldIndex = 4;
-
-uid_t parse_owner_id(const std::string& options) {
-  uid_t owner_id = 0;
-  for (absl::string_view option : absl::StrSplit(options, ',')) {
-    if (absl::ConsumePrefix(&option, "user_id=") && absl::SimpleAtoi(option, &owner_id)) {
-      break;
-    }
-  }
-  return owner_id;
-}
 
 bool is_within(const std::filesystem::path& path, const std::filesystem::path& directory) {
   return std::ranges::mismatch(directory, path).in1 == directory.end();
@@ -45,8 +33,8 @@ std::vector<MountEntry> parse_mount_table(std::string_view text) {
     if (fields.end() - separator >= 4 && fields.size() > kMountPathFieldIndex &&
         absl::CUnescape(fields[kMountPathFieldIndex], &mount_path) &&
         absl::CUnescape(fields[kRootPathFieldIndex], &root_path)) {
-      table.push_back({fields[kDeviceFieldIndex], mount_path, separator[1],
-                       parse_owner_id(separator[3]), fields[0], fields[1], root_path});
+      table.push_back(
+          {fields[kDeviceFieldIndex], mount_path, separator[1], fields[0], fields[1], root_path});
     }
   }
   return table;

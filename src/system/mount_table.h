@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -19,7 +17,6 @@ struct MountEntry {
   std::string device_number;  // MAJOR:MINOR.
   std::filesystem::path mount_path;
   std::string type;
-  uid_t owner_id = 0;  // The user who mounted a FUSE file system.
   std::string mount_id;
   std::string parent_mount_id;
   std::filesystem::path root_path = "/";  // Within the file system. It differs for a bind mount.

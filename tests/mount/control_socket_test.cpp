@@ -26,7 +26,7 @@ class ControlSocketTest : public testing::Test {
     };
   }
 
-  system::MountEntry mount{fmt::format("test:{}", getpid()), "/test", "fuse.epochfs", getuid()};
+  system::MountEntry mount{fmt::format("test:{}", getpid()), "/test", "fuse.epochfs"};
   std::promise<void> arrival;
   std::unique_ptr<ControlServer> server =
       ControlServer::start(mount, false, make_handlers()).value();

@@ -14,12 +14,11 @@ constexpr std::string_view kTable =
     "30 20 7:0 / /mnt/a\\040b rw shared:5 - fuseblk.epochfs /dev/loop0 rw,user_id=12,group_id=3\n"
     "31 30 0:40 / /mnt/a\\040b/tmp rw - tmpfs tmpfs rw\n";
 
-TEST(MountTable, ParsesEscapedPathsAndOwners) {
+TEST(MountTable, ParsesEscapedPaths) {
   const std::vector<MountEntry> table = parse_mount_table(kTable);
   ASSERT_EQ(table.size(), 3);
   EXPECT_EQ(table[1].mount_path, "/mnt/a b");
   EXPECT_EQ(table[1].device_number, "7:0");
-  EXPECT_EQ(table[1].owner_id, 12);
   EXPECT_TRUE(table[1].is_epochfs());
 }
 

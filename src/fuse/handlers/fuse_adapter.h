@@ -8,7 +8,6 @@
 
 #include "client/client.h"
 #include "fuse/coherence/coherence.h"
-#include "fuse/handlers/handle_owners.h"
 #include "fuse/handlers/listing_offsets.h"
 #include "fuse/handlers/process_checks.h"
 #include "fuse/handlers/request_runner.h"
@@ -62,7 +61,6 @@ class FuseAdapter {
   [[nodiscard]] WriteBackQueue& get_write_back_queue() { return *write_back_queue_; }
   [[nodiscard]] ProcessChecks& get_process_checks() { return *process_checks_; }
   [[nodiscard]] ListingOffsets& get_listing_offsets() { return listing_offsets_; }
-  [[nodiscard]] HandleOwners& get_handle_owners() { return handle_owners_; }
   [[nodiscard]] RequestRunner& get_runner() { return *runner_; }
 
   [[nodiscard]] FuseRequestPointer make_request(fuse_req_t handle, FuseRequest::Body body,
@@ -114,7 +112,6 @@ class FuseAdapter {
   std::unique_ptr<WriteBackQueue> write_back_queue_;
   absl::node_hash_map<uint64_t, OpenFile> open_files_;
   ListingOffsets listing_offsets_;
-  HandleOwners handle_owners_;
   uint64_t last_file_handle_ = 0;
 };
 

@@ -165,7 +165,6 @@ void handle_opendir(fuse_req_t handle, fuse_ino_t directory_id, fuse_file_info* 
         }
         const fuse_file_info info{.fh = adapter.get_listing_offsets().open_handle()};
         adapter.get_coherence().get_inodes().open_directory(directory_id);
-        adapter.get_handle_owners().add_handle(directory_id, info.fh, request.caller);
         fuse_reply_open(request.handle, &info);
         return {};
       });
@@ -174,7 +173,6 @@ void handle_opendir(fuse_req_t handle, fuse_ino_t directory_id, fuse_file_info* 
 void handle_releasedir(fuse_req_t handle, fuse_ino_t directory_id, fuse_file_info* info) {
   get_adapter(handle).get_coherence().get_inodes().close_directory(directory_id);
   get_adapter(handle).get_listing_offsets().close_handle(info->fh);
-  get_adapter(handle).get_handle_owners().remove_handle(directory_id, info->fh);
   fuse_reply_err(handle, 0);
 }
 

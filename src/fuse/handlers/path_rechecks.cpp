@@ -119,25 +119,8 @@ bool was_searchable_during_wait(const FuseRequest& request, const PassedAncestor
       });
 }
 
-// Whether the caller's user has opened the handle, or the caller may have inherited it.
-bool may_use_handle(const FuseRequest& request, const HandleOwner& owner) {
-  if (owner.user_id == request.caller.get_user_id()) {
-    return true;
-  }
-  const std::optional<ThreadStatus> opener = read_thread_status(owner.thread_id);
-  std::optional<ThreadStatus> ancestor = read_thread_status(request.thread_id);
-  if (!opener || !ancestor) {
-    return owner.user_id == 0;
-  }
-  while (ancestor && ancestor->process_id != opener->process_id) {
-    ancestor = read_thread_status(ancestor->parent_process_id);
-  }
-  return ancestor.has_value();
-}
-
-// Whether the kernel restarts the call of a request for `inode_id`.
-Result<bool> is_restartable(FuseRequest& request, InodeId inode_id,
-                            const std::vector<PassedAncestor>& ancestors) {
+// Whether the kernel restarts the call of `request`.
+Result<bool> is_restartable(FuseRequest& request, const std::vector<PassedAncestor>& ancestors) {
   // A real root passes the closed ancestor again, and must not restart twice for one closing.
   if (request.caller.is_root() && !request.caller.is_inspectable() &&
       std::ranges::none_of(ancestors,
@@ -150,13 +133,9 @@ Result<bool> is_restartable(FuseRequest& request, InodeId inode_id,
   Coherence& coherence = get_coherence(request);
   ASSIGN_OR_RETURN(const SystemCall call, coherence.read_system_call(request));
   if (call.kind == SystemCallKind::kUnknown) {
-    // With a descriptor, the caller needs no path for this request. It may still have received one
-    // from another user, so the restart needs a race.
+    // A security module forbids the trace. The call may have no path, so only a race fails it.
     return std::ranges::any_of(ancestors,
-                               std::bind_front(has_waited_during_recall, std::cref(request))) &&
-           !get_adapter(request.handle)
-                .get_handle_owners()
-                .has_handle(inode_id, std::bind_front(may_use_handle, std::cref(request)));
+                               std::bind_front(has_waited_during_recall, std::cref(request)));
   }
   if (call.is_stat) {  // An fstat can have the number of a stat.
     ASSIGN_OR_RETURN(const std::vector<std::string> paths, coherence.read_paths(request, call));
@@ -272,7 +251,7 @@ Result<void> recheck_object_path(FuseRequest& request, client::Operation& operat
     return {};
   }
   if (!request.caller.may_search_all_directories()) {
-    ASSIGN_OR_RETURN(const bool may_restart, is_restartable(request, inode_id, ancestors));
+    ASSIGN_OR_RETURN(const bool may_restart, is_restartable(request, ancestors));
     if (!may_restart) {
       return {};
     }

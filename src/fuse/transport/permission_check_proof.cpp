@@ -19,7 +19,7 @@ namespace {
 constexpr auto kSleepTimeout = std::chrono::milliseconds(2);
 
 // Frequent calls that return no attributes, like each EntryCall. They spare the kernel stack, which
-// is slower to read and needs CAP_SYS_ADMIN.
+// is slower to read.
 constexpr auto kAttributeFreeCallNumbers = std::to_array<int>({
 #ifdef SYS_open  // Newer architectures have only the calls that take a directory descriptor.
     SYS_open, SYS_access, SYS_readlink,
