@@ -103,6 +103,19 @@ class PageCacheRace : public testing::TestWithParam<int> {
     join_threads();
   }
 
+  // One thread holds the lock of the inode until another has loaded `offset`.
+  void lock_inode_until_load(Duration load_delay, uint64_t offset) {
+    const auto is_finished = std::make_shared<bool>(false);
+    start_thread(0ms, [=, this](Thread&) {
+      const Semaphore::Guard lock(get_scheduler(), file_.get_inode().lock, /*is_exclusive=*/true);
+      get_scheduler().wait_until("load", [&] { return *is_finished; });
+    });
+    start_thread(load_delay, [=, this](Thread&) {
+      EXPECT_TRUE(access_mapping(file_, offset / kPageBytes, /*is_store=*/false));
+      *is_finished = true;
+    });
+  }
+
   // Drops and fills the first page while a preempted write has yet to send its request.
   void start_refill() {
     start_thread(kSchedulingDelay / 4, [&](Thread&) {
@@ -978,6 +991,27 @@ TEST_P(PageCacheRace, AWriteBeyondAnOutdatedSizeZeroesNoDataOfAHeldFill) {
   mount_.set_paused(false);
   join_threads();
   EXPECT_EQ(remote_.read_file("/d/file").value().substr(0, 3), "cbb");
+}
+
+// The holder of the lock stands for a direct append that drops the page of the fill.
+TEST_P(PageCacheRace, ARecallAdmitsAFillOnWhichTheHolderOfTheInodeLockSleeps) {
+  fill_first_page();
+  const uint64_t probe_count = get_probe_counter("fuse.lock_holder_probed");
+  lock_inode_until_load(kSchedulingDelay, kPageBytes);
+  ASSERT_OK(remote_.write_file("/d/file", 0, "b"));
+  join_threads();
+  EXPECT_EQ(get_probe_counter("fuse.lock_holder_probed"), probe_count);
+}
+
+TEST_P(PageCacheRace, AKilledSubmissionForAnotherFileFailsNoFill) {
+  extend_on_other_mount();
+  start_thread(0ms, [&](Thread& thread) {
+    thread.system_call = fmt::format("{} 0 0 0 0 0", SYS_io_submit);
+    thread.signal = Signal::kFatal;
+    get_scheduler().wait_until("another device", [&] { return thread_count_ == 1; });
+  });
+  lock_inode_until_load(1ms, 0);
+  join_threads();
 }
 
 TEST_P(PageCacheRace, AKilledWriteBeyondAnOutdatedSizeZeroesNoData) {

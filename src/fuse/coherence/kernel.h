@@ -61,8 +61,9 @@ struct SystemCall {
   bool is_write = false;     // It is write, io_submit or a similar call, and so no truncation.
   uint64_t write_bytes = 0;  // The count of a write or pwrite.
   bool is_faulting = false;  // Its stack shows a page fault.
-  bool is_punching_pages = false;  // Its stack shows the truncate_pagecache_range of a fallocate.
-  bool may_rename = false;         // It may be looking up the source or the target of a rename.
+  // Its stack shows the truncate_pagecache_range of a write or fallocate on FUSE.
+  bool is_zeroing_pages = false;
+  bool may_rename = false;  // It may be looking up the source or the target of a rename.
   // It may be looking up the new name of a mkdir, mknod, symlink, link or bind. The kernel does not
   // restart it if that lookup fails.
   bool may_create_entry = false;

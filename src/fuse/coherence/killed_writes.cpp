@@ -3,7 +3,6 @@
 // Such a call still zeroes the pages from the kernel's size up to its offset, and sleeps on their
 // fills. If that size was outdated, it would zero the data of another client.
 
-#include <fcntl.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -16,7 +15,6 @@
 #include "fuse/coherence/coherence.h"
 #include "fuse/process/call_registers.h"
 #include "fuse/process/thread_status.h"
-#include "fuse/process/write_calls.h"
 #include "system/mount_table.h"
 #include "system/thread_files.h"
 
@@ -63,28 +61,6 @@ bool is_writing_other_file(pid_t thread_id, InodeId inode_id) {
   });
 }
 
-// Some kernels show the caller of inode_lock in wchan, and inline fuse_cache_write_iter. A write
-// that zeroes its gap sleeps only below truncate_pagecache_range.
-bool is_write_waiting_for_lock(pid_t thread_id) {
-  std::string function_name;
-  system::open_thread_file(thread_id, "wchan") >> function_name;
-  return function_name.starts_with("fuse_file_write_iter") ||
-         function_name.starts_with("fuse_cache_write_iter") || is_waiting_for_inode_lock(thread_id);
-}
-
-// A direct write and an append zero nothing. Nor does a call that has yet to get the inode's lock.
-bool may_zero_gap(const SystemCall& call) {
-  const WritePosition position = parse_write_position(call.registers, /*has_append_flag=*/false);
-  if (position != WritePosition::kOffset) {
-    return position != WritePosition::kEndOfFile;
-  }
-  const uint64_t descriptor = parse_call_registers(call.registers).value().arguments[0];
-  const uint64_t flags =
-      read_descriptor_field(call.thread_id, descriptor, "flags:").value_or(O_RDWR);
-  return call.data_change == DataChange::kAtOffset && (flags & O_ACCMODE) != O_WRONLY &&
-         !is_write_waiting_for_lock(call.thread_id);
-}
-
 }  // namespace
 
 // Postpones `fill` while such a write may have held the lock of the inode since before the last
@@ -93,6 +69,7 @@ Result<void> Coherence::follow_killed_write(Request& fill) {
   const InodeId inode_id = fill.file_id;
   const auto state = append_states_.find(inode_id);
   if (state == append_states_.end() || state->second.raise_sequence == 0 ||
+      state->second.cached_handle_count == 0 ||
       fill.range.end <= inodes_.find_inode(inode_id)->outdated_sizes.begin ||
       announced_writes_.contains(inode_id) || has_held_request(inode_id, [](const Request& other) {
         return other.holds_inode_lock || other.is_truncation ||
@@ -121,7 +98,8 @@ Result<void> Coherence::follow_killed_write(Request& fill) {
   for (std::vector<pid_t>& thread_ids = fill.killed_thread_ids; !thread_ids.empty();
        thread_ids.pop_back()) {
     ASSIGN_OR_RETURN(const SystemCall call, inspect_thread(fill, thread_ids.back()));
-    if (may_zero_gap(call) && is_in_killed_call(call.thread_id)) {
+    if ((call.is_zeroing_pages || call.kind == SystemCallKind::kRunning) &&
+        is_in_killed_call(call.thread_id)) {
       RETURN_IF_ERROR(
           follow_resize(fill, inode_id, {.sequence = raise_sequence, .thread_id = call.thread_id}));
       if (call.kind == SystemCallKind::kRunning) {

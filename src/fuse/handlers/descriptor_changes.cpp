@@ -70,7 +70,11 @@ Result<void> save_descriptor_change(FuseRequest& request, const client::InodeVie
       type == proto::FILE_TYPE_REGULAR
           ? get_adapter(request.handle).get_process_checks().has_read_only_handle(inode.inode_id)
           : type != proto::FILE_TYPE_SYMLINK;
-  return save_before_reply(request, may_be_read_only, reply);
+  Result<void> result = save_before_reply(request, may_be_read_only, reply);
+  if (!result) {  // Other requests see the change before the kernel gets the reply.
+    get_adapter(request.handle).get_coherence().invalidate_attributes(inode.inode_id);
+  }
+  return result;
 }
 
 Result<void> save_descriptor_link(FuseRequest& request, const FuseRequest::Body& reply) {

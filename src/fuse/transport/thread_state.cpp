@@ -1,5 +1,6 @@
 #include "fuse/transport/thread_state.h"
 
+#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/syscall.h>
@@ -41,7 +42,7 @@ constexpr Duration kUnsampledCpuTime = std::chrono::microseconds(200);
 // A thread without a sample is inspected each time that it has used this much more.
 constexpr Duration kInspectionCpuTime = std::chrono::milliseconds(5);
 constexpr Duration kInspectionInterval = std::chrono::milliseconds(100);
-// Only if the kernel refuses the sampler, this CPU time counts as proof of a return to user mode.
+// In a scan of all threads, one that has used this much CPU time counts as having run.
 constexpr Duration kMaxKernelCpuTime = std::chrono::milliseconds(10);
 
 constexpr auto kChownNumbers = std::to_array<int>({
@@ -137,9 +138,6 @@ class RunnableThread {
     }
     if (!sampler_ && cpu_time >= kUnsampledCpuTime) {
       sampler_.emplace(thread_id_);
-    }
-    if (sampler_ && !sampler_->is_valid()) {
-      return cpu_time >= kMaxKernelCpuTime;
     }
     return sampler_ && (sampler_->has_sample() || has_started_other_call(cpu_time));
   }
@@ -276,8 +274,9 @@ SystemCall read_system_call(pid_t thread_id) {
                   stack.find("fuse_direct_IO") != std::string::npos;
   call.write_bytes = number == SYS_write || number == SYS_pwrite64 ? arguments[2] : 0;
   call.is_faulting = stack.find("handle_mm_fault") != std::string::npos;
-  call.is_punching_pages = stack.find("fuse_file_fallocate") != std::string::npos &&
-                           stack.find("truncate_") != std::string::npos;
+  call.is_zeroing_pages =
+      absl::StrContains(stack, "truncate_") && absl::StrContains(stack, "fuse_") &&
+      (absl::StrContains(stack, "_fallocate") || absl::StrContains(stack, "_write_iter"));
   const bool is_splice = std::ranges::count(kSpliceNumbers, number) != 0;
   const bool has_source = is_splice || std::ranges::count(kReadNumbers, number) != 0;
   call.is_read = (has_source || std::ranges::count(kAsynchronousNumbers, number) != 0) &&

@@ -377,7 +377,9 @@ Result<void> write_file(const File& file, uint64_t offset, std::string_view data
     if (is_unannounced) {
       thread.system_call = registers;
     }
+    thread.is_clearing_gap = true;
     clear_gap(inode, inode.get_size_bytes(), offset);
+    thread.is_clearing_gap = false;
     thread.system_call = previous_call;
     inode.is_size_unstable = inode.get_size_bytes() < offset + data.size();
     while (result && written_bytes < data.size()) {

@@ -43,6 +43,7 @@ struct Thread {
   std::set<std::string> paths;           // The arguments of that call whose walk has begun.
   bool is_in_path_walk = false;          // Its stack has a frame of link_path_walk.
   bool is_checking_permission = false;   // Its stack has a frame of fuse_permission.
+  bool is_clearing_gap = false;          // It is in the truncate_pagecache_range of a write.
   bool is_invalidating_pages = false;    // It is in the invalidate_inode_pages2 of a statx.
 
   // Owned by Scheduler.

@@ -32,6 +32,9 @@ std::optional<std::string> make_thread_file(const Thread& thread, std::string_vi
     return thread.is_runnable ? "running" : thread.system_call;
   }
   if (name == "stack") {
+    if (thread.is_clearing_gap) {
+      return "truncate_pagecache_range\nfuse_file_write_iter";
+    }
     if (thread.is_invalidating_pages) {
       return "invalidate_inode_pages2_range\nfuse_do_getattr\ndo_statx";
     }

@@ -1,7 +1,7 @@
 """Calls on a shared file stall for seconds beside appends and changes of its set-user-ID bit.
 
 Trigger: no fault. Two processes on each of two mounts append to, read and change one O_RDWR file.
-Expected: each call returns within MAX_DURATION_SECONDS.
+Expected: no recall waits until a probe has found the holder of the inode lock stalled.
 Control: the mode is 666.
 """
 
@@ -16,7 +16,6 @@ from support.user_process import USER_ID
 
 PROCESS_COUNT = 4
 RUN_SECONDS = 8
-MAX_DURATION_SECONDS = 1.5
 
 
 def repeat_calls(path, seed):
@@ -36,7 +35,6 @@ def repeat_calls(path, seed):
         generator.choices(calls, [2, 1, 1, 1])[0]()
         durations.append(time.monotonic() - start_time)
     print(f"call_count={len(durations)} max_duration_seconds={max(durations):.2f}")
-    return int(max(durations) > MAX_DURATION_SECONDS)
 
 
 def run_case():
@@ -46,7 +44,10 @@ def run_case():
             cluster.start_caller(repeat_calls, cluster.get_path(index % 2, "file"), index)
             for index in range(PROCESS_COUNT)
         ]
-        return [0] * PROCESS_COUNT, [cluster.wait_for_caller(pid, 40) for pid in caller_ids]
+        exit_codes = [cluster.wait_for_caller(pid, 40) for pid in caller_ids]
+        probes = [cluster.get_status(index)["probes"] for index in range(2)]
+        stall_count = sum(counts.get("fuse.resize_stalled", 0) for counts in probes)
+        return ([0] * PROCESS_COUNT, 0), (exit_codes, stall_count)
 
 
 run_reproducer(run_case)
