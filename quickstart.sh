@@ -1,8 +1,13 @@
 #!/usr/bin/env bash
-# Usage: quickstart.sh [DIR]
+# Usage: sudo ./quickstart.sh [DIR]
 # Builds epochfs, starts a local cluster in DIR with its servers 40 ms away, builds GoogleTest in one
 # mount and runs the result from another.
 set -euo pipefail
+
+if ((EUID != 0)); then
+  echo "quickstart.sh: a mount needs root; run this script with sudo" >&2
+  exit 1
+fi
 
 repository=$(realpath "$(dirname "$0")")
 cluster_directory=$(realpath --canonicalize-missing "${1:-$repository/build/quickstart}")

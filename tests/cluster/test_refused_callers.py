@@ -40,7 +40,7 @@ def run_with_prefix(prefix, command):
     "prefix, expected_text",
     [
         (make_user_command(), "Use sudo, or have root add the mount to /etc/fstab"),
-        (["unshare", "--map-root-user", "--mount"], "root of the initial user namespace"),
+        (["unshare", "--map-root-user"], "root of the initial user namespace"),
         (["setpriv", "--bounding-set=-sys_ptrace"], "CAP_SYS_PTRACE"),
         (["setpriv", "--bounding-set=-dac_read_search"], "CAP_DAC_READ_SEARCH"),
     ],
