@@ -77,11 +77,18 @@ class FullFileSystem : public testing::TestWithParam<int> {
   File& hold_space() {
     File& file = add_sparse_file(4 * kCapacityBlockCount * kBlockBytes);
     run_thread([&] {
-      for (uint64_t index = 0; index < kHeldBlockCount; ++index) {
-        ASSERT_OK(read_file(file, index * kBlockBytes, 1));
+      // The first pass recalls the grant of `remote_`, and with it the pages of the mount.
+      for (uint64_t index = 0; index < 2 * kHeldBlockCount; ++index) {
+        ASSERT_OK(read_file(file, index % kHeldBlockCount * kBlockBytes, 1));
       }
+      ASSERT_GE(file.get_inode().pages.size(), kHeldBlockCount);
     });
     return file;
+  }
+
+  // The second WRITE of this call needs the held space, and keeps its last page locked meanwhile.
+  static void extend_file(const File& file) {
+    ASSERT_OK(write_file(file, file.get_inode().get_size_bytes() + 1, std::string(kMiB, 'w')));
   }
 
   // Returns false for SIGBUS.
@@ -203,10 +210,7 @@ TEST_P(FullFileSystem, AnOverwriteInASparseFileNeedsNoSpace) {
 TEST_P(FullFileSystem, AWriteGetsTheSpaceOfItsFilesPagesWithoutAProbe) {
   const File& file = hold_space();
   const uint64_t probe_count = get_probe_counter("fuse.lock_holder_probed");
-  run_thread([&] {
-    // The partial last page stays locked while the WRITE waits.
-    ASSERT_OK(write_file(file, file.get_inode().get_size_bytes(), std::string(kMiB - 1, 'w')));
-  });
+  run_thread([&] { extend_file(file); });
   EXPECT_EQ(get_probe_counter("fuse.lock_holder_probed"), probe_count);
 }
 
@@ -225,11 +229,7 @@ TEST_P(FullFileSystem, AWriteThatReservesTwiceIsRefusedInsteadOfRepeated) {
 
 TEST_P(FullFileSystem, AStoreBesideAWaitingWriteGetsTheSpaceOfCachedHoles) {
   const File& file = hold_space();
-  start_thread([&] {
-    ASSERT_OK(
-        write_file(file, file.get_inode().get_size_bytes(), std::string(3 * kBlockBytes, 'w')));
-    ASSERT_OK(write_file(file, file.get_inode().get_size_bytes() + 1, std::string(kMiB, 'w')));
-  });
+  start_thread([&] { extend_file(file); });
   run_thread([&] {
     for (uint64_t index = kHeldBlockCount; index < kHeldBlockCount + 16; ++index) {
       machine_.scheduler.sleep_for(2ms);
@@ -241,10 +241,17 @@ TEST_P(FullFileSystem, AStoreBesideAWaitingWriteGetsTheSpaceOfCachedHoles) {
 TEST_P(FullFileSystem, AMountThatWaitsForSpaceReleasesItsCachedHolesForAnother) {
   const File& file = hold_space();
   start_thread([&] {
-    machine_.scheduler.get_current_thread().scheduling_delay = 300ms;  // The release waits for it.
-    ASSERT_OK(read_file(file, kHeldBlockCount * kBlockBytes, 1));
+    // A release waits until this thread has used its page.
+    machine_.scheduler.get_current_thread().scheduling_delay = 300ms;
+    ASSERT_TRUE(store_byte(file, kHeldBlockCount * kBlockBytes));
   });
-  cluster_.run_for(350ms);
+  ASSERT_TRUE(cluster_.get_world().run_until(
+      [&] {
+        const auto& pages = file.get_inode().pages;
+        const auto page = pages.find(kHeldBlockCount * kBlockBytes / kPageBytes);
+        return page != pages.end() && page->second->is_valid;
+      },
+      5s));
   bool is_written = false;
   start_thread([&] {
     while (!is_written) {  // The mount always has a request at the shard.
