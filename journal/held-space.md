@@ -48,7 +48,8 @@ before its copy if it cannot. The range comes from the registers of the waiting 
 already read. That fix, which dropped the pages before each such write, is deleted. A file whose blocks are all known to
 be stored needs no range, so a file that the mount has written in order costs no read of `/proc`.
 
-A spliced or asynchronous write, or one of a 32-bit program, has no known range. It holds the space of one request, 1 MiB. Without that space it may
+A spliced or asynchronous write, or one of a 32-bit program, has no known range. It holds the space of one request,
+1 MiB, at its announcement and again at each WRITE. Without that space it may
 still be an overwrite that needs none, so it proceeds: one file at a time, after its pages are dropped, and covered by the
 overdraft. With the overdraft exhausted, it proceeds only if the whole file is stored or preallocated.
 

@@ -47,5 +47,7 @@ that error. The reply now claims that the attribute exists, so that a later requ
 
 ## What remains
 
-A killed writer outside the daemon's PID namespace, while another mount extends the file. It sends no request,
-and `/proc` hides it. `AKilledWriteFromAnotherPidNamespaceZeroesNoData` is the expected failure.
+A caller outside the daemon's PID namespace is refused, so it cannot open a file, and its write through a passed descriptor
+fails before the copy. Only if that write is also killed before the daemon has read its GETXATTR does it still zero the gap.
+No daemon can prevent that. In Linux 6.12, `request_wait_answer` (fs/fuse/dev.c) withdraws the request, and
+`fuse_perform_write` (fs/fuse/file.c) calls `truncate_pagecache_range` before it sends another.

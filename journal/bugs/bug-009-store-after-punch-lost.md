@@ -44,8 +44,12 @@ returned erased data after that call (bug 588).
 
 ## What remains
 
-The store can be lost in any other block, or if the punching thread is untraceable. Keeping all content
-would download the whole range, and failing the fill would raise `SIGBUS` for a mere load. With
-`--untraceable` the script is an expected failure.
+The store can be lost in any other block, but only while the punch has not returned. In Linux 6.12:
 
-So is `test_store_to_an_unread_page_during_its_zeroing_is_kept`.
+- `fuse_file_fallocate` blocks faults only for DAX, and calls `truncate_pagecache_range` after the reply.
+- The last loop of `truncate_inode_pages_range` sleeps on each page that a fill has locked, and then removes it even if it
+  is dirty. So the daemon must answer that fill before the punch can end.
+- After an error, `filemap_fault` repeats the fill only once, and then raises `SIGBUS`.
+
+That leaves only the previous content as a right answer. Keeping more of it starved the punch (bug 523), and keeping all
+would download the whole range. `test_store_to_an_unread_page_during_its_zeroing_is_kept` is the expected failure.

@@ -45,7 +45,7 @@ page. `request_wait_answer` withdraws each unread request of a killed thread, an
 copies regardless, so the daemon receives nothing. That pytest case and
 `ALoadDoesNotShowAKilledCachedWrite` are expected failures.
 
-By the source of Linux 6.1, no fix exists while such a write uses the page cache:
+By the source of Linux 6.1 and 6.12, no fix exists while such a write uses the page cache:
 
 - Before the copy, only `file_remove_privs` can fail the call. It ignores a withdrawn GETXATTR, and a signal can also follow
   the reply. The daemon gets no event between the copy and a load.

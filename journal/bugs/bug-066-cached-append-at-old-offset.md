@@ -67,6 +67,5 @@ protocol.
 
 ## What remains
 
-That `EINTR`. For an untraceable caller, a load or a `sendfile` can return the record at the old end. By the code, so can a
-`read` that is admitted because the append is stalled. A store to those bytes is lost if it precedes the copy or equals the
-copied byte. The follower script stays listed as a race.
+That `EINTR`, which changes no data. In Linux 6.12, `fuse_cache_write_iter` takes the offset in `generic_write_checks`,
+before its first request, and no reply changes it. The append of a hidden caller is now refused before its copy.

@@ -12,7 +12,8 @@ Another office could not read a file that was open with `O_RDWR`, and idle for 4
 
 ## Cause
 
-No sweep lowers the lease of a file with reserved pages. FUSE does not show whether a mapping still uses them.
+No sweep lowers the lease of a file with reserved pages. FUSE does not show whether a mapping still uses them:
+in Linux 6.12, `fuse_file_mmap` and `fuse_page_mkwrite` send no request, and `fuse_vma_close` sends only dirty pages.
 
 ## Failed attempts
 

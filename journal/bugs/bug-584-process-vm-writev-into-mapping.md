@@ -16,7 +16,7 @@ That removes only the reported trigger.
 
 ## What remains
 
-Every other drop. By the source of Linux 6.1, the daemon cannot prevent the loss:
+Every other drop. By the source of Linux 6.1 and 6.12, the daemon cannot prevent the loss:
 
 - `process_vm_rw_single_vec` pins, copies and dirties a cached page without a request, and without its lock during the copy.
 - A recall must drop the page, or later loads would be stale. `invalidate_complete_folio2` removes it whatever its pins, and

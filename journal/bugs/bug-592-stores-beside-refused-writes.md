@@ -31,8 +31,3 @@ It once ended with an exception in CI, whose output was not kept. The probable c
 callers. Their write-backs wait for about 1,400 consecutive syncs of the server's log, which take 12 s on a fast disk.
 With 20 ms added to each sync they took 37 s, and with 50 ms the script failed with that exit status. No other
 exception occurred in 72 runs. The script now runs on a tmpfs, with the same timeout.
-
-## What remains
-
-By the code, nothing reserves the pages after the first MiB of one write that is asynchronous or from a 32-bit
-program. The overdraft covers 4 to 8 MiB of stores to them.

@@ -28,7 +28,6 @@ By the code, the call can still change bytes beyond its count in a dirty page. N
 
 - A spliced, asynchronous or 32-bit write finds the file system full, and a store to its range falls between the announcement and the
   drop of its pages.
-- The space ends after the first MiB of one such write.
 - The write fails for another reason than space.
 
 ## Failed attempts
@@ -47,7 +46,8 @@ of a block. It raised the median overwrite of 4 KiB in a sparse file from 108 to
 `tests/reproducers/programs/refused_write_overwrites_saved_data.py` fails without the fix and passes with it. It required
 `ENOSPC`; it now also accepts a short count, and compares the whole file with that count and the store. It passes
 with `--after-hole`, `--write` and `--writev` too, and so does `refused_write_in_partial_block_overwrites_data.py`.
-`tests/kernel_model/full_file_system_test.cpp` covers the tail of a block and a spliced write.
+`tests/kernel_model/full_file_system_test.cpp` covers the tail of a block, a spliced write, and the second part of an
+asynchronous one.
 
 ## Cost
 

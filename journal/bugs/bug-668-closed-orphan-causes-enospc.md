@@ -11,7 +11,8 @@ file system of 32 MiB. A retry succeeded after about a round trip of the distant
 
 ## Cause
 
-The kernel sends RELEASE and FORGET after `close` has returned. The mount then relinquishes its reference after 20 ms,
+The kernel sends RELEASE and FORGET after `close` has returned (`fuse_file_put` in Linux 6.12), so no daemon can make `close`
+wait for the space. The mount then relinquishes its reference after 20 ms,
 and answers the resulting recall. A shard that reclaims space waits only for sessions with a grant or possible deletions.
 
 ## Failed attempts

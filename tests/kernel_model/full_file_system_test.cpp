@@ -64,13 +64,14 @@ class FullFileSystem : public testing::TestWithParam<int> {
 
   static std::string get_path(size_t file_index) { return fmt::format("/d/{}", file_index); }
 
-  void fill_file_system() {
+  void fill_file_system(uint64_t free_bytes = 0) {
     ASSERT_OK(remote_.create_file("/d/filler"));
     uint64_t size_bytes = 0;
     for (uint64_t step_bytes = 2 * kMiB; step_bytes >= 256; step_bytes /= 2) {
       const std::string data(step_bytes, 'f');
       size_bytes += remote_.write_file("/d/filler", size_bytes, data) ? step_bytes : 0;
     }
+    ASSERT_OK(remote_.set_attributes("/d/filler", {.size_bytes = size_bytes - free_bytes}));
   }
 
   // Returns a file whose cached holes hold all but three blocks of the capacity.
@@ -194,6 +195,21 @@ TEST_P(FullFileSystem, ASplicedWriteThatIsRefusedForAHoleChangesNoDirtyPage) {
   check_refused_overwrite(SYS_splice, /*page_offset=*/kBlockBytes);
 }
 
+TEST_P(FullFileSystem, TheRefusedSecondPartOfAnAsynchronousWriteChangesNoDirtyPage) {
+  constexpr uint64_t kPageOffset = (2 * kMiB) - kBlockBytes;
+  const File& file = add_sparse_file(2 * kMiB, kPageOffset, std::string(kPageBytes, 'o'));
+  fill_file_system(/*free_bytes=*/3 * kMiB / 2);
+  run_thread([&] {
+    machine_.scheduler.get_current_thread().write_call_number = SYS_io_uring_enter;
+    ASSERT_OK(write_file(file, kPageOffset, "o"));  // Its recall of a grant would drop the page.
+    ASSERT_TRUE(store_byte(file, kPageOffset));
+    EXPECT_THAT(write_file(file, 0, std::string(2 * kMiB, 'w')),
+                FailsWith(std::errc::no_space_on_device));
+    ASSERT_OK(sync_file(file));
+  });
+  EXPECT_EQ(std::ranges::count(remote_.read_file(get_path(0)).value(), 'w'), kMiB);
+}
+
 TEST_P(FullFileSystem, AnOverwriteInASparseFileNeedsNoSpace) {
   const File& file = add_sparse_file(kMiB, 0, std::string(kBlockBytes, 'o'));
   fill_file_system();
@@ -217,10 +233,7 @@ TEST_P(FullFileSystem, AWriteGetsTheSpaceOfItsFilesPagesWithoutAProbe) {
 // The write reserves the rest of the previous last block, and then its own. Only one of them fits.
 TEST_P(FullFileSystem, AWriteThatReservesTwiceIsRefusedInsteadOfRepeated) {
   const File& file = add_sparse_file(1, 0, "o");
-  fill_file_system();
-  const uint64_t filler_bytes = remote_.get_attributes("/d/filler").value().status.size_bytes();
-  ASSERT_OK(
-      remote_.set_attributes("/d/filler", {.size_bytes = filler_bytes - (3 * kBlockBytes / 2)}));
+  fill_file_system(/*free_bytes=*/3 * kBlockBytes / 2);
   run_thread([&] {
     EXPECT_THAT(write_file(file, kBlockBytes, std::string(kBlockBytes, 'w')),
                 FailsWith(std::errc::no_space_on_device));

@@ -312,9 +312,6 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   }
   SpacePlan plan(session_->blocks, *inode, lengths);
   plan.add_write({offset, end_offset});
-  if (!options.is_write_back) {
-    plan.consume_announced_space();
-  }
   ShardCost need = plan.get_needed_space();
   need.may_overdraw = options.is_write_back;
   RETURN_IF_ERROR(wait_for_space({&need, 1}, /*may_block_page_release=*/options.is_write_back));

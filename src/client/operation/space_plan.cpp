@@ -64,10 +64,6 @@ void SpacePlan::add_write(const ByteRange& range) {
   }
 }
 
-void SpacePlan::consume_announced_space() {
-  unknown_write_bytes_ -= std::min(unknown_write_bytes_, charge_bytes_);
-}
-
 void SpacePlan::add_removal(const ByteRange& range) {
   removed_range_ = range;
   if (!inode_.page_reservation) {

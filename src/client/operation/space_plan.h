@@ -28,9 +28,6 @@ class SpacePlan {
   void add_announced_write(const std::optional<ByteRange>& range);
   // `range` is not empty.
   void add_write(const ByteRange& range);
-  // Follows add_write, unless that is a write-back. Pays its charge from the space that is held for
-  // an announced write without a range.
-  void consume_announced_space();
   // The data of `range` is removed, and with it the reservations. It is a run of whole blocks, or
   // ends at kMaxFileBytes. This never needs space.
   void add_removal(const ByteRange& range);

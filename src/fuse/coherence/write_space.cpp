@@ -67,6 +67,9 @@ Result<bool> Coherence::reserve_announced_write(Request& request, client::Operat
     return true;
   }
   Result<void> result = operation.reserve_write(inode_id, request.write_range);
+  if (const auto write = announced_writes_.find(inode_id); write != announced_writes_.end()) {
+    write->second.has_unknown_range |= result && !request.write_range;
+  }
   if (lacks_space(result) && !request.write_range) {
     if (client_->get_overdraft_state(inode_id) != proto::OVERDRAFT_EXHAUSTED) {
       result = admit_unreserved_write(request, inode_id);
@@ -91,6 +94,26 @@ Result<bool> Coherence::reserve_announced_write(Request& request, client::Operat
   return false;
 }
 
+// The reply to `write` lets the kernel copy the next part of its call. If the range of that call is
+// unknown, `write` takes the held space, and the same amount is held again.
+Result<void> Coherence::reserve_next_part(Request& write, client::Operation& operation) {
+  const InodeId inode_id = write.file_id;
+  const auto call = announced_writes_.find(inode_id);
+  if (call == announced_writes_.end() || !call->second.has_unknown_range) {
+    return {};
+  }
+  RETURN_IF_ERROR(operation.reserve_write(inode_id, write.range));
+  if (write.range.end >= inodes_.find_inode(inode_id)->reported.size_bytes) {
+    return {};
+  }
+  if (Result<void> result = operation.reserve_write(inode_id, std::nullopt); !lacks_space(result)) {
+    return result;
+  }
+  RETURN_IF_ERROR(admit_unreserved_write(write, inode_id));
+  call->second.has_unknown_range = false;
+  return {};
+}
+
 // Admits a write without space, whose unknown range may need none. Its pages are clean during the
 // copy, and the overdraft covers the stores to them, because one file at a time has such pages.
 Result<void> Coherence::admit_unreserved_write(Request& request, InodeId inode_id) {
@@ -98,7 +121,13 @@ Result<void> Coherence::admit_unreserved_write(Request& request, InodeId inode_i
     return poll_request(request);
   }
   if (!std::exchange(request.has_dropped_pages, true)) {
-    drop_pages(inode_id, kAllPages, make_resume_task(request));
+    if (request.kind == RequestKind::kCachedWrite) {
+      drop_pages(inode_id, kAllPages, nullptr);
+      request.is_loading = true;
+      drop_unlocked_pages(request);
+    } else {
+      drop_pages(inode_id, kAllPages, make_resume_task(request));
+    }
     return tl::unexpected(Error{kPostponed});
   }
   PROBE("fuse.unreserved_write_admitted");

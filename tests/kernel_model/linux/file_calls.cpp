@@ -16,6 +16,8 @@
 namespace epochfs::kernel_model {
 namespace {
 
+constexpr size_t kMaxRequestPageCount = 256;
+
 Semaphore::Guard lock_inode(Inode& inode) { return {inode.machine.scheduler, inode.lock, true}; }
 
 // fuse_finish_open and its callers.
@@ -204,7 +206,7 @@ Result<void> write_through_pages(const File& file, uint64_t offset, std::string_
   std::vector<PagePointer> pages;
   uint64_t size_bytes = 0;
   bool is_last_page_locked = false;
-  while (size_bytes < data.size() && !is_last_page_locked) {
+  while (size_bytes < data.size() && !is_last_page_locked && pages.size() < kMaxRequestPageCount) {
     const uint64_t page_offset = (offset + size_bytes) % kPageBytes;
     const std::string_view part = data.substr(size_bytes, kPageBytes - page_offset);
     Page& page = *pages.emplace_back(grab_page(inode, (offset + size_bytes) / kPageBytes));
