@@ -48,3 +48,6 @@ It still failed in 5 of 5 runs after the fix of [bug 591](bug-591-overwritten-sm
 One traced peak had 143 MiB of blob files for 95 MiB of data, 27 MiB of log and the ballast when a step copied 14 MiB.
 Refusing that step would leave the garbage for good, and releasing the ballast for it would expose the server to a full
 disk. Neither was tried.
+
+Counting the step's temporary space as used was tried later, and changed nothing: the first sample above the limit was 210, 203 and 203 MiB,
+against 210, 204 and 201 MiB without it, in alternating runs. At that usage the server already collects as fast as it may.

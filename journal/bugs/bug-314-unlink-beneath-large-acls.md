@@ -17,13 +17,13 @@ The fix of bug 44 recorded every ancestor with an ACL, and admits only the owner
 ## Fix
 
 An ancestor whose ACL denies nobody is not recorded, and neither is one above a tighter one with the same owner.
-The limit is 128 KiB, which holds two ACLs of the maximum size.
+The limit was 128 KiB. It is 1 MiB, or 16 ACLs of the maximum size, since orphans share these records (bug 721).
 
 ## What remains
 
-Closed ancestors with over about 16,000 entries in distinct ACLs still leave an orphan only to its owner. An
-orphan's record must have a bound, and a reference to the directory would follow a later loosening.
-`ReachedObject.IsReadableAfterItsUnlinkBeneathThreeLargeAcls` is an expected failure.
+Closed ancestors with over about 130,000 entries in distinct ACLs still leave an orphan only to its owner. Each
+unlink sends them, so they must have a bound, and a reference to the directory would follow a later loosening.
+`OrphanBeneathLargeAcls.IsReadableBeneathSeventeen` is an expected failure.
 
 ## Tests
 

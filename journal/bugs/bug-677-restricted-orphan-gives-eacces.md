@@ -1,6 +1,6 @@
 # Bug 677: a restricted mount gets `EACCES` from an unlinked file after an expiry
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -16,15 +16,13 @@ mount cannot distinguish that denial from one for a closed ancestor.
 
 ## Fix
 
-None was implemented. Two were considered:
-
-- If the shard answered `ESTALE`, the mount would fail the call at once. But a request also names the leases of earlier
-  attempts, and only a denial is repeated with the exact needs. Calls beside an unlink would get false errors.
-- A reason in the denial needs a protocol change, and each handler of `EACCES` for closed ancestors must consider it.
+A request that is repeated after a denial asks for the reason, and the shard answers `EIDRM` for an orphan without a lease. The
+mount treats that as any other denial until it fails the call: with `ESTALE` if it has the file open, and otherwise with `EACCES`.
+Failing at the first reply would be wrong, because a request also names the leases of earlier attempts.
 
 ## Tests
 
-`tests/reproducers/permissions/restricted_orphan_gives_eacces_after_expiry.py` is an expected failure.
+`tests/reproducers/permissions/restricted_orphan_gives_eacces_after_expiry.py` passes.
 
 ## Cost
 

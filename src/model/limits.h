@@ -15,7 +15,8 @@ inline constexpr uint64_t kMaxInlineDataBytes = kKiB;
 inline constexpr uint64_t kMaxNameBytes = 255;
 inline constexpr uint64_t kMaxSymlinkTargetBytes = 4095;
 // Of the serialized Access.former_ancestors of one orphan. No grant covers them.
-inline constexpr uint64_t kMaxFormerAncestorBytes = 128 * kKiB;
+inline constexpr uint64_t kMaxFormerAncestorBytes = kMiB;
+inline constexpr int kMaxFormerAncestorCount = 32768;
 inline constexpr uint64_t kMaxLinkCount = 65000;
 inline constexpr uint64_t kMaxFileBytes = std::numeric_limits<int64_t>::max();
 inline constexpr uint64_t kMaxReservedBytes = 1024 * kGiB;

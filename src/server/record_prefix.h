@@ -4,16 +4,17 @@ namespace epochfs::server {
 
 // The first byte of each record key. Part of the stored format.
 enum class RecordPrefix : char {
-  kShardState = 'c',   // Counters of the participant.
-  kObject = 'o',       // Attributes, inline data and entries.
-  kBlock = 'b',        // File data.
-  kBlockLength = 'f',  // The length of each block.
-  kBlockPatch = 'i',   // Small writes that are not merged into their block yet.
-  kPartCursor = 'j',   // Parts that are partially applied.
-  kStagedChunk = 'z',  // The content of large outbox parts.
-  kGarbage = 'd',      // Runs of removed blocks that are not erased yet.
-  kSecret = 'K',       // See derive_secret.
-  kOrphan = 'n',       // Objects without a parent.
+  kShardState = 'c',      // Counters of the participant.
+  kObject = 'o',          // Attributes, inline data and entries.
+  kBlock = 'b',           // File data.
+  kBlockLength = 'f',     // The length of each block.
+  kBlockPatch = 'i',      // Small writes that are not merged into their block yet.
+  kPartCursor = 'j',      // Parts that are partially applied.
+  kStagedChunk = 'z',     // The content of large outbox parts.
+  kGarbage = 'd',         // Runs of removed blocks that are not erased yet.
+  kSecret = 'K',          // See derive_secret.
+  kFormerAncestor = 'N',  // See FormerAncestorStore.
+  kOrphan = 'n',          // Objects without a parent.
 
   kParticipant = 'p',  // Watermarks of the sessions that use the shard.
   kSession = 's',      // Sessions whose home is the shard.
@@ -57,6 +58,7 @@ constexpr bool is_record_prefix(char byte) {
     case RecordPrefix::kStagedChunk:
     case RecordPrefix::kGarbage:
     case RecordPrefix::kSecret:
+    case RecordPrefix::kFormerAncestor:
     case RecordPrefix::kOrphan:
     case RecordPrefix::kLeaseSegment:
     case RecordPrefix::kLeaseExtent:

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "model/posix_acl.h"
+#include "storage/record_store.h"
 #include "trust/trust_fixture.h"
 
 namespace epochfs {
@@ -211,20 +212,62 @@ std::string make_large_acl(uint32_t first_user_id) {
   return acl;
 }
 
-TEST_F(ReachedObject, IsReadableAfterItsUnlinkBeneathThreeLargeAcls) {
-  std::string path;
-  for (const uint32_t first_user_id : {1000, 10000, 20000}) {
-    commit_directory(0, path += "/a", 0750);
-    const std::string acl = make_large_acl(first_user_id);
-    ASSERT_OK(owner.set_attributes(
-        path, {.group_id = kGroupId,
-               .extended_attribute = client::ExtendedAttributeChange{kAccessAclName, acl}}));
+class OrphanBeneathLargeAcls : public ReachedObject {
+ protected:
+  // Returns the path of the lowest directory.
+  std::string commit_directories(uint32_t directory_count) {
+    std::string path;
+    for (uint32_t index = 0; index < directory_count; ++index) {
+      commit_directory(0, path += "/a", 0750);
+      const std::string value = make_large_acl(1000 + (10000 * index));
+      const client::ExtendedAttributeChange acl{kAccessAclName, value};
+      EXPECT_TRUE(owner.set_attributes(path, {.group_id = kGroupId, .extended_attribute = acl}));
+    }
+    return path;
   }
-  commit_file(0, path += "/file", 0644, "public");
-  const InodeId file_id = open_file(path);
-  ASSERT_OK(owner.unlink_file(path));
-  const Result<std::string> content = read_by_id(user, file_id);
+
+  InodeId make_orphan(const std::string& path) {
+    commit_file(0, path, 0644, "public");
+    const InodeId file_id = open_file(path);
+    EXPECT_TRUE(owner.unlink_file(path));
+    return file_id;
+  }
+
+  uint64_t count_ancestor_bytes() {
+    cluster.run_for(5s);
+    const auto records =
+        storage::make_record_store(*cluster.wait_for_leader(0).find_service(0)->store, kMiB);
+    uint64_t size_bytes = 0;
+    records->scan_range("N", "O", [&](std::string_view, std::string_view value) {
+      size_bytes += value.size();
+      return true;
+    });
+    return size_bytes;
+  }
+};
+
+TEST_F(OrphanBeneathLargeAcls, IsReadableBeneathSixteen) {
+  EXPECT_EQ(read_by_id(user, make_orphan(commit_directories(16) + "/file")), "public");
+}
+
+TEST_F(OrphanBeneathLargeAcls, IsReadableBeneathSeventeen) {
+  const Result<std::string> content =
+      read_by_id(user, make_orphan(commit_directories(17) + "/file"));
+  EXPECT_LT(count_ancestor_bytes(), 100);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "public") << "bug 314", "bug 314");
+}
+
+TEST_F(OrphanBeneathLargeAcls, SharesTheirRecordsUntilTheLastOneIsClosed) {
+  const std::string path = commit_directories(1) + "/file";
+  const InodeId first_id = make_orphan(path);
+  const InodeId second_id = make_orphan(path);
+  EXPECT_THAT(count_ancestor_bytes(), testing::AllOf(testing::Gt(64000), testing::Lt(65000)));
+
+  user.get_client().drop_references(first_id, 1);
+  EXPECT_GT(count_ancestor_bytes(), 64000);
+  EXPECT_EQ(read_by_id(user, second_id), "public");
+  user.get_client().drop_references(second_id, 1);
+  EXPECT_EQ(count_ancestor_bytes(), 0);
 }
 
 TEST_F(ReachedObject, IsReadableAfterItsUnlinkBeneathALargeAclThatAdmitsItsGroup) {

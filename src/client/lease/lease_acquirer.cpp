@@ -98,6 +98,7 @@ std::vector<SharedOutcome> LeaseAcquirer::acquire_leases(const LeaseNeeds& needs
     PrefetchPlanner::Plan plan = plan_request(shard_id, needs);
     proto::AcquireRequest request = build_request(shard_id, needs, plan.extent);
     request.set_priority(priority);
+    request.set_distinguishes_orphans(needs.was_denied);
     if (plan.prefetch) {
       *request.mutable_prefetch() = *std::move(plan.prefetch);
     }

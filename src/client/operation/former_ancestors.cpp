@@ -52,7 +52,8 @@ void record_former_ancestors(const ObjectCache& cache, const Inode& parent, prot
       *ancestor.add_extended_attributes() = *acl;
     }
     total_bytes += ancestor.ByteSizeLong();
-    if (total_bytes > kMaxFormerAncestorBytes) {
+    if (total_bytes > kMaxFormerAncestorBytes ||
+        orphan.former_ancestors_size() > kMaxFormerAncestorCount) {
       orphan.clear_former_ancestors();
       proto::Access& owner_only = *orphan.add_former_ancestors();
       owner_only.set_type(proto::FILE_TYPE_DIRECTORY);

@@ -85,8 +85,22 @@ void merge_earlier_needs(Session& session, OperationState& state) {
   }
 }
 
+// See AcquireRequest.distinguishes_orphans for the second code.
 bool is_denied(const SharedOutcome& request) {
-  return request->error && request->error->code == std::errc::permission_denied;
+  return request->error && (request->error->code == std::errc::permission_denied ||
+                            request->error->code == std::errc::identifier_removed);
+}
+
+// An orphan that was open in an earlier session is stale, as if it had been destroyed.
+Error translate_denial(const Session* session, const LeaseNeeds& needs, Error denial) {
+  if (denial.code == std::errc::identifier_removed) {
+    const bool is_open =
+        session != nullptr && std::ranges::any_of(needs.needs, [&](const LeaseNeed& need) {
+          return !need.is_held && session->references.contains(need.range.begin.inode_id);
+        });
+    denial.code = is_open ? std::errc{ESTALE} : std::errc::permission_denied;
+  }
+  return denial;
 }
 
 bool is_denial_of(const LeaseNeeds& needs, const RepeatedRequest& request) {
@@ -210,7 +224,8 @@ tl::unexpected<Error> OperationAttempt::wait_for_retry() {
   for (const RepeatedRequest& request : state_.repeated_requests) {
     if (request.is_exact && is_denial_of(state_.lease_needs, request) &&
         !find_unleased_path_key(session_, state_.lease_needs)) {
-      return tl::unexpected(*request.outcome->error);
+      return tl::unexpected(
+          translate_denial(session_, state_.lease_needs, *request.outcome->error));
     }
   }
   is_waiting_ = true;

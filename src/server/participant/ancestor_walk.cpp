@@ -114,14 +114,29 @@ AncestorWalk::Node AncestorWalk::load_node(InodeId inode_id) {
       .has_multiple_links = access.parent_ids_size() > 1};
   if (inode_id == kRootInodeId ||
       (access.parent_ids().empty() && get_access_mode(inode_id) != proto::LEASE_MODE_NONE &&
-       std::ranges::all_of(access.former_ancestors(), [&](const proto::Access& ancestor) {
-         return rights_.may_search(ancestor);
-       }))) {
+       may_search_former_ancestors(inode_id, access))) {
     node.verdict = Verdict::kReachable;
   } else {
     node.pending_parent_ids.assign(access.parent_ids().begin(), access.parent_ids().end());
   }
   return node;
+}
+
+bool AncestorWalk::may_search_former_ancestors(InodeId orphan_id, const proto::Access& access) {
+  const auto [chain, is_new] =
+      searchable_chains_.try_emplace(tables_.former_ancestors.get_chain_id(orphan_id), true);
+  bool& is_searchable = chain->second;
+  if (is_new) {
+    tables_.former_ancestors.visit_chain(chain->first, [&](const proto::Access& ancestor) {
+      loaded_bytes_ += ancestor.ByteSizeLong();
+      is_searchable = is_searchable && rights_.may_search(ancestor);
+    });
+  }
+  // In format version 3 the record itself holds them.
+  return is_searchable &&
+         std::ranges::all_of(access.former_ancestors(), [&](const proto::Access& ancestor) {
+           return rights_.may_search(ancestor);
+         });
 }
 
 AncestorWalk::Verdict AncestorWalk::judge_link(InodeId parent_id, InodeId child_id) {

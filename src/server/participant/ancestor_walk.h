@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -70,6 +71,7 @@ class AncestorWalk {
   };
 
   Node load_node(InodeId inode_id);
+  bool may_search_former_ancestors(InodeId orphan_id, const proto::Access& access);
   // A local parent must have a node.
   Verdict judge_link(InodeId parent_id, InodeId child_id);
   const std::vector<InodeId>& get_named_child_ids(InodeId directory_id);
@@ -82,6 +84,7 @@ class AncestorWalk {
   const RemoteDirectories& remote_directories_;
   absl::btree_map<InodeId, Node> nodes_;
   absl::btree_set<std::pair<InodeId, InodeId>> known_links_;  // Parent and child.
+  absl::btree_map<std::string, bool> searchable_chains_;      // Of former ancestors, by id.
   InodeId committed_id_ = 0;
   InodeId proven_id_ = 0;
   uint64_t loaded_bytes_ = 0;

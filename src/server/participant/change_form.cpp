@@ -69,7 +69,8 @@ Result<void> check_former_ancestors(const proto::Access& access) {
   uint64_t total_bytes = 0;
   for (const proto::Access& ancestor : access.former_ancestors()) {
     total_bytes += ancestor.ByteSizeLong();
-    if (total_bytes > kMaxFormerAncestorBytes || !access.parent_ids().empty() ||
+    if (total_bytes > kMaxFormerAncestorBytes ||
+        access.former_ancestors_size() > kMaxFormerAncestorCount || !access.parent_ids().empty() ||
         ancestor.type() != proto::FILE_TYPE_DIRECTORY || !ancestor.former_ancestors().empty() ||
         has_unknown_fields(ancestor)) {
       return make_error(kInvalid,

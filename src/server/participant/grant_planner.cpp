@@ -48,6 +48,14 @@ bool requires_exclusive_access(const proto::AcquireRequest& request, InodeId ino
   });
 }
 
+bool is_unleased_orphan(const GrantPlanner::Inputs& inputs, InodeId inode_id) {
+  proto::Object record;
+  return inputs.tables.leases.get_mode(inputs.session_id, {inode_id, kAccessPosition}) ==
+             proto::LEASE_MODE_NONE &&
+         inputs.tables.objects.read_inode(inode_id, record) &&
+         record.access().parent_ids().empty() && inode_id != kRootInodeId;
+}
+
 }  // namespace
 
 Result<void> GrantPlanner::plan_grant(const proto::AcquireRequest& request) {
@@ -83,6 +91,11 @@ Result<void> GrantPlanner::add_required_range(const proto::AcquireRequest& reque
   const KeyRange range = get_range(lease);
   const InodeId inode_id = range.begin.inode_id;
   if (inputs_.paths != nullptr && !inputs_.paths->is_reachable(inode_id)) {
+    if (request.distinguishes_orphans() && is_unleased_orphan(inputs_, inode_id)) {
+      return make_error(std::errc::identifier_removed,
+                        "inode_id={} has no link, and session_id={} no lease on it", inode_id,
+                        inputs_.session_id);
+    }
     return make_error(std::errc::permission_denied,
                       "the credential may not search a path to inode_id={}, or checking one "
                       "exceeds the limits on ancestors and leased names",

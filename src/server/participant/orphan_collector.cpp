@@ -28,6 +28,9 @@ OrphanCollector::OrphanCollector(ShardContext& context, SpaceLedger& ledger, Sha
 }
 
 void OrphanCollector::set_orphan_state(InodeId inode_id, bool is_orphan) {
+  if (!is_orphan && orphans_.contains(inode_id)) {
+    tables_.former_ancestors.erase_ancestors(inode_id);
+  }
   orphans_.set_marker(inode_id, is_orphan);
 }
 

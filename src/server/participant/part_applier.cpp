@@ -25,7 +25,7 @@ class Slice {
         is_sliced_(has_sliced_format(context.get_cluster_map())),
         has_data_versions_(
             has_format_version(context.get_cluster_map(), kDataVersionFormatVersion)),
-        has_truncating_patches_(has_format_version(context.get_cluster_map(), 4)),
+        has_format_4_(has_format_version(context.get_cluster_map(), 4)),
         limits_(is_sliced_ ? limits : SliceLimits{}),
         start_bytes_(records_.get_pending_bytes()) {}
 
@@ -129,10 +129,13 @@ class Slice {
     measure_attribute_change(tables_.blocks, record_, change, usage);
     if (change.has_access()) {
       restore_hidden_values(record_.access(), *change.mutable_access());
+      if (has_format_4_) {
+        tables_.former_ancestors.take_ancestors(change.inode_id(), *change.mutable_access());
+      }
       record_.set_allocated_access(change.release_access());
     }
     if (record_.access().type() == proto::FILE_TYPE_REGULAR) {
-      resize_file(tables_.blocks, record_, change, has_truncating_patches_, usage);
+      resize_file(tables_.blocks, record_, change, has_format_4_, usage);
     }
     record_.set_allocated_status(change.release_status());
     add_usage(usage);
@@ -180,7 +183,7 @@ class Slice {
   PartCursor& cursor_;
   const bool is_sliced_;
   const bool has_data_versions_;
-  const bool has_truncating_patches_;
+  const bool has_format_4_;
   const SliceLimits limits_;
   const uint64_t start_bytes_;
   uint64_t record_count_ = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "server/leases/lease_table.h"
+#include "server/participant/former_ancestor_store.h"
 #include "server/participant/inode_id_allocator.h"
 #include "server/participant/marker_set.h"
 #include "server/participant/shard_block_store.h"
@@ -15,12 +16,14 @@ struct ShardTables {
       : inode_ids(records, shard_id),
         objects(records),
         blocks(records),
+        former_ancestors(records),
         leases(records, lease_options),
         hot_objects(records, RecordPrefix::kHotObject) {}
 
   InodeIdAllocator inode_ids;  // First, because it checks the format version.
   ShardObjectStore objects;
   ShardBlockStore blocks;
+  FormerAncestorStore former_ancestors;
   LeaseTable leases;
   MarkerSet hot_objects;
 };
