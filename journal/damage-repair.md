@@ -55,6 +55,13 @@ prefix, five damaged logs would look like five old disks, and the shard would si
 store does not reach the suffix, the member records lost entries, and a majority of such members waits for the operator.
 Fetching single entries from peers would remove that wait, and was not built.
 
+## No second bootstrap
+
+A member does not bootstrap if it or a peer has a log or retired files. That misses a shard whose disks are all empty, so the
+cluster map records each shard's first leader, and a shard other than the root bootstraps only with a map of the root's leader. Asking
+every server at each bootstrap was rejected: one dead server would block the root shard, which is needed to drain it. The
+root shard itself can bootstrap again if all its servers lose their whole data directories. The other servers then refuse its history.
+
 ## `erase_all`
 
 It used a range tombstone, which iterators had to ignore because of bug 3, with a lookup per key to compensate. It now

@@ -22,6 +22,7 @@ The three failures at scale were not repeated. Linux 6.1, systemd and the worker
 It reports that the replicas of shard 0 disagree. A removed server restarts with an empty and then an old disk, keeps outdated
 copies, and logs that it waits for the added servers. The seed passes if the audit skips that server, so the members agree. Why
 the server does not erase its copies is unknown. The audit is unchanged, and the case was not tried on the real system.
+The cause was found later: [bug 1110](bugs/bug-1110-removed-server-keeps-replicas.md).
 
 ## Original scripts that did not pass
 

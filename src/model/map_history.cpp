@@ -53,6 +53,12 @@ bool drop_old_origins(proto::ClusterMap& map, uint64_t min_version) {
   return map.origins_size() != origin_count;
 }
 
+bool has_had_leader(const proto::ClusterMap& map, ShardId shard_id) {
+  return map.version() != 0 && std::cmp_less(shard_id, map.shards_size()) &&
+         (shard_id == kRootShardId || shard_id >= map.bootstrap_shard_count() ||
+          map.shards(static_cast<int>(shard_id)).has_had_leader());
+}
+
 uint64_t get_origin_id(const proto::ClusterMap& map) {
   return map.origins().empty() ? 0 : map.origins().rbegin()->origin_id();
 }

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 
+#include "model/identifiers.h"
 #include "proto/cluster.pb.h"
 
 namespace epochfs {
@@ -14,6 +15,9 @@ void add_map_origin(proto::ClusterMap& map, uint64_t random_number);
 // Bounds the size of `map`, and returns whether that has changed it. Keeps the first origin, the
 // latest ones, and those of the versions from `min_version` on.
 bool drop_old_origins(proto::ClusterMap& map, uint64_t min_version);
+
+// Whether `map` proves that the shard has had a leader.
+[[nodiscard]] bool has_had_leader(const proto::ClusterMap& map, ShardId shard_id);
 
 // Returns 0 for a map without an origin.
 [[nodiscard]] uint64_t get_origin_id(const proto::ClusterMap& map);

@@ -84,6 +84,7 @@ class RaftContext {
   [[nodiscard]] std::vector<ServerId> list_peer_ids() const;
   [[nodiscard]] const proto::ShardPlacement& get_placement() const { return options_.placement; }
   void set_placement(proto::ShardPlacement placement);
+  void set_group_history(GroupHistory history) { options_.history = history; }
 
   // A stopping member gives up its leadership and does not campaign.
   void begin_shutdown() { is_stopping_ = true; }

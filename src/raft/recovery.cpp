@@ -161,8 +161,11 @@ void Recovery::evaluate_replies() {
       position = std::max(position, status.last_position);
     }
   }
-  if (const char* reason = has_current_leader_replied() ? nullptr : find_data_loss(position)) {
-    if (!std::exchange(has_logged_data_loss_, true)) {
+  const bool has_data = position.index != 0 ||
+                        (context_.has_usable_store() && context_.get_log().get_last_index() != 0);
+  if (const char* reason = has_current_leader_replied() ? nullptr : find_data_loss(has_data)) {
+    // Early replies of a round may precede the first election of a new group.
+    if (round_tick_count_ == kRoundTicks - 1 && !std::exchange(has_logged_data_loss_, true)) {
       PROBE("raft.data_loss_refused");
       spdlog::error(
           "shard_id={} server_id={}: the shard does not start, because {}. Keep all data "
@@ -171,12 +174,17 @@ void Recovery::evaluate_replies() {
     }
     return;
   }
+  if (!has_data && context_.get_options().history == GroupHistory::kUnknown) {
+    return;
+  }
   is_vote_indispensable_ = have_all_replied && !has_complete_quorum();
   adopt_evidence(get_highest_term(), position);
 }
 
 bool Recovery::has_group_existed() const {
-  return context_.get_options().has_retired_files || context_.get_log().get_last_index() != 0;
+  return context_.get_options().has_retired_files ||
+         context_.get_options().history == GroupHistory::kHasExisted ||
+         context_.get_log().get_last_index() != 0;
 }
 
 bool Recovery::has_lost_entries() const {
@@ -184,9 +192,7 @@ bool Recovery::has_lost_entries() const {
          context_.get_log().get_hard_state().has_lost_entries();
 }
 
-const char* Recovery::find_data_loss(LogPosition peer_position) const {
-  const bool has_data = peer_position.index != 0 ||
-                        (context_.has_usable_store() && context_.get_log().get_last_index() != 0);
+const char* Recovery::find_data_loss(bool has_data) const {
   if (!has_data && (has_group_existed() || std::ranges::any_of(replies_, [](const auto& reply) {
                       return reply.second.has_group_existed;
                     }))) {

@@ -74,9 +74,9 @@ class Recovery {
 
   [[nodiscard]] bool has_group_existed() const;
   [[nodiscard]] bool has_lost_entries() const;
-  // Returns why the group must not continue from its best log, or null. `peer_position` is the
-  // highest one that a peer has reported.
-  [[nodiscard]] const char* find_data_loss(LogPosition peer_position) const;
+  // Returns why the group must not continue from its best log, or null. `has_data` is whether any
+  // member has both a log and a store.
+  [[nodiscard]] const char* find_data_loss(bool has_data) const;
   [[nodiscard]] uint64_t get_peer_incarnation(ServerId peer_id) const;
   [[nodiscard]] uint64_t get_highest_term() const;
   // The memberships under which a quorum may have formed last.

@@ -73,6 +73,8 @@ class RaftReplica final : public Replica {
     context_.set_placement(std::move(placement));
   }
 
+  void set_group_history(GroupHistory history) override { context_.set_group_history(history); }
+
   // A map that is older than the membership may predate this server's return to the group.
   [[nodiscard]] bool is_removed() const override {
     const proto::ShardPlacement& placement = context_.get_placement();

@@ -56,6 +56,8 @@ class Replica {
 
   // `placement` is of a later cluster map than the previous one.
   virtual void set_placement(proto::ShardPlacement placement) = 0;
+  // Only a new group bootstraps.
+  virtual void set_group_history(GroupHistory history) = 0;
   // Whether the group no longer counts on this replica, so that its storage may be erased.
   [[nodiscard]] virtual bool is_removed() const = 0;
 

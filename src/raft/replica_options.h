@@ -13,10 +13,14 @@ namespace epochfs::raft {
 // process that was paused or starved does not mistake its own delay for a failure of its peers.
 inline constexpr Duration kRaftTickInterval = std::chrono::milliseconds(100);
 
+// What the server knows about a group from other sources than its replica.
+enum class GroupHistory : uint8_t { kNew, kUnknown, kHasExisted };
+
 struct ReplicaOptions {
   ShardId shard_id = 0;
   ServerId server_id = 0;
-  proto::ShardPlacement placement;  // Until the first Replica::set_placement.
+  proto::ShardPlacement placement;            // Until the first Replica::set_placement.
+  GroupHistory history = GroupHistory::kNew;  // Likewise.
   // The storage keeps a log or a store that it could not open, and has replaced it.
   bool has_retired_files = false;
 

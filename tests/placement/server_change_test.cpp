@@ -16,7 +16,9 @@ using testing::HasSubstr;
 // Each term of the root shard adds a version without a change.
 uint64_t count_map_changes(SimulatedCluster& cluster) {
   const proto::ClusterMap map = cluster.change_membership({}).value().cluster_map();
-  return map.version() - map.origins_size();
+  // One version records the first leaders of the shards.
+  return map.version() - map.origins_size() -
+         (std::ranges::any_of(map.shards(), &proto::ShardPlacement::has_had_leader) ? 1 : 0);
 }
 
 TEST(ServerChange, GrowthFromFiveToTwentyServersSpreadsReplicasLeadersAndSessions) {
@@ -96,6 +98,40 @@ TEST(ServerChange, SessionSurvivesReplacementOfEveryServer) {
   ASSERT_TRUE(client.flush_mutations());
   EXPECT_EQ(client.get_status().session_id, session_id);
   EXPECT_EQ(cluster.add_client().read_file("/old"), "content");
+}
+
+// Its cluster file lists only one of the root shard's servers, and no leader probes it any more.
+TEST(ServerChange, RemovedServerWithAnEmptyDiskErasesItsReplicas) {
+  SimulatedCluster cluster({.spare_server_count = 2});
+  change_servers(cluster, {3, 4}, {1, 2});
+  const proto::ClusterMap map = wait_for_settled_map(cluster);
+  cluster.run_for(10s);
+  cluster.get_server(1).crash_host();
+  cluster.get_server(1).replace_disk({});
+  cluster.get_server(1).restart_host();
+  cluster.run_for(10s);
+  EXPECT_EQ(count_replicas(cluster, map)[1], 0);
+}
+
+TEST(ServerChange, ShardThatLostAllItsDisksWaitsUntilOneReturns) {
+  SimulatedCluster cluster({.server_count = 6, .shard_count = 6, .replica_count = 3});
+  cluster.run_for(10s);
+  const SimulatedHost::Disk disk = cluster.get_server(3).back_up_disk();
+  cluster.crash_all_servers();
+  for (const ServerId server_id : {3, 4, 5}) {
+    cluster.get_server(server_id).replace_disk({});
+    cluster.get_server(server_id).restart_host();
+  }
+  cluster.run_for(10s);
+  cluster.restart_all_servers();
+  cluster.run_for(30s);
+  EXPECT_FALSE(cluster.find_leader(3));
+
+  cluster.crash_all_servers();
+  cluster.get_server(3).replace_disk(disk);
+  cluster.restart_all_servers();
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.find_leader(3), 3);
 }
 
 // A learner that has recovered contacts nobody, so only the controller can tell it.

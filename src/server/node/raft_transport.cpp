@@ -11,6 +11,13 @@
 namespace epochfs::server {
 
 void RaftTransport::send_message(ServerId destination, proto::RaftMessage raft_message) {
+  // The server adopts that map only from a majority of its root shard. No leader probes a removed
+  // server, and the cluster file may list too few of them.
+  if (removal_map_ && options_.cluster_map.version() == 0) {
+    for (const ServerId server_id : get_placement(*removal_map_, kRootShardId).server_ids()) {
+      get_connection({server_id, /*is_bulk=*/false});
+    }
+  }
   if (std::cmp_greater_equal(destination, options_.cluster_map.server_addresses_size())) {
     return;
   }
@@ -73,19 +80,30 @@ Connection& RaftTransport::get_connection(ConnectionKey key) {
   const auto [destination, is_bulk] = key;
   std::unique_ptr<Connection>& connection = connections_[key];
   if (connection == nullptr) {
-    connection = runtime_.connect(
-        {.address = options_.cluster_map.server_addresses(static_cast<int>(destination)),
-         .service_id = options_.shard_id,
-         .is_bulk = is_bulk});
+    const proto::ClusterMap& map =
+        std::cmp_less(destination, options_.cluster_map.server_addresses_size())
+            ? options_.cluster_map
+            : removal_map_.value();
+    connection = runtime_.connect({.address = map.server_addresses(static_cast<int>(destination)),
+                                   .service_id = options_.shard_id,
+                                   .is_bulk = is_bulk});
     connection->set_handlers(
         {.on_message =
              [this, key](const proto::Message& message) {
-               offer_cluster_map(options_, message.cluster_map(), key.first);
+               receive_map(key.first, message.cluster_map());
              },
          .on_closed = [this, key](const Error&) { connections_[key].reset(); }});
     send_hello(*connection);
   }
   return *connection;
+}
+
+void RaftTransport::receive_map(ServerId peer_id, const proto::ClusterMap& map) {
+  if (contains_server(map.removed_server_ids(), options_.server_id) &&
+      find_map_conflict(options_, map) == nullptr) {
+    removal_map_ = map;
+  }
+  offer_cluster_map(options_, map, peer_id);
 }
 
 }  // namespace epochfs::server

@@ -33,10 +33,13 @@ class RaftTransport {
 
   void send_hello(Connection& connection) const;
   Connection& get_connection(ConnectionKey key);
+  void receive_map(ServerId peer_id, const proto::ClusterMap& map);
 
   Runtime& runtime_;
   const ShardNodeOptions& options_;
   std::optional<DiskState> disk_;
+  // A peer's map that has removed this server, while the server has only the cluster file.
+  std::optional<proto::ClusterMap> removal_map_;
   uint64_t disputed_map_version_ = 0;  // As announced.
   std::map<ConnectionKey, std::unique_ptr<Connection>> connections_;
 };

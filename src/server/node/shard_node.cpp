@@ -37,11 +37,22 @@ proto::Role get_required_role(const proto::Message& message) {
   return is_server_message ? proto::ROLE_SERVER : proto::ROLE_CLIENT;
 }
 
+// A server with an empty disk has only the cluster file, and learns the rest from the root shard.
+raft::GroupHistory get_group_history(const ShardNodeOptions& options) {
+  if (has_had_leader(options.cluster_map, options.shard_id)) {
+    return raft::GroupHistory::kHasExisted;
+  }
+  return options.cluster_map.version() == 0 && options.shard_id != kRootShardId
+             ? raft::GroupHistory::kUnknown
+             : raft::GroupHistory::kNew;
+}
+
 raft::ReplicaOptions make_replica_options(const ShardNodeOptions& options) {
   raft::ReplicaOptions replica = options.replica;
   replica.shard_id = options.shard_id;
   replica.server_id = options.server_id;
   replica.placement = get_placement(options.cluster_map, options.shard_id);
+  replica.history = get_group_history(options);
   return replica;
 }
 
@@ -131,6 +142,7 @@ class RoutingShardNode final : public ShardNode {
     server_capacity_bytes_.resize(map.server_addresses_size());
     replica_->set_placement(get_placement(map, options_.shard_id));
     replica_->set_absence_delay(get_absence_delay(options_));
+    replica_->set_group_history(get_group_history(options_));
     transport_.announce_cluster_map();
     for (const auto& [connection_id, inbound] : connections_) {
       if (inbound->replica_server_id || inbound->hello.disputed_map_version() != 0) {

@@ -54,9 +54,18 @@ Result<void> check_root_credential(const proto::Credential& credential) {
   return {};
 }
 
+bool have_all_had_leaders(const proto::ClusterMap& map) {
+  for (int shard_id = 0; shard_id < map.shards_size(); ++shard_id) {
+    if (!has_had_leader(map, shard_id)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 bool has_running_steps(const proto::ClusterMap& map) {
   return std::ranges::any_of(map.shards(), is_moving) || !map.forming_shards().empty() ||
-         map.unopened_shard_count() != 0;
+         map.unopened_shard_count() != 0 || !have_all_had_leaders(map);
 }
 
 // A preferred leader that is down is not waited for.
@@ -71,6 +80,24 @@ bool have_preferred_leaders(const proto::MembershipStatus& status) {
     }
   }
   return true;
+}
+
+// Returns the next map if shards have reported their first leaders. Shortly after the start of a
+// term it waits for all of them, so that a new cluster needs one version.
+std::optional<proto::ClusterMap> record_first_leaders(const proto::MembershipStatus& status,
+                                                      Duration interval) {
+  proto::ClusterMap map = status.cluster_map();
+  bool is_changed = false;
+  for (int shard_id = 0; shard_id < map.shards_size(); ++shard_id) {
+    if (status.shards(shard_id).has_leader_server_id() && !has_had_leader(map, shard_id)) {
+      map.mutable_shards(shard_id)->set_has_had_leader(true);
+      is_changed = true;
+    }
+  }
+  map.set_version(map.version() + 1);
+  return is_changed && (have_all_had_leaders(map) || interval >= kBusyInterval)
+             ? std::optional(std::move(map))
+             : std::nullopt;
 }
 
 }  // namespace
@@ -194,6 +221,8 @@ void PlacementController::run_round(Duration interval) {
   std::optional<proto::ClusterMap> map = plan_step(status);
   const bool is_busy = map || has_running_steps(map_);
   if (map) {
+    dependencies_.set_map(*std::move(map));
+  } else if (map = record_first_leaders(status, interval); map) {
     dependencies_.set_map(*std::move(map));
   } else if (proto::ClusterMap trimmed = map_;
              drop_old_origins(trimmed, servers_.get_min_map_version())) {
