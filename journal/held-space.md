@@ -64,3 +64,6 @@ overdraft. With the overdraft exhausted, it proceeds only if the whole file is s
 ## Cost
 
 A cached write into holes is now accepted or refused as a whole. Before, one of several MiB could return a short count.
+
+Each cached write to a file that may have holes reads `/proc`. In three runs of a `-O1` build at a load average of about 200,
+the median overwrite of 4 KiB took 164, 167 and 212 µs in a sparse file, and 126 to 133 µs in one without holes.

@@ -58,7 +58,6 @@ TEST_P(MountSimulation, GivesOnlyRightAnswers) {
                                  "fuse.request_interrupted",
                                  "fuse.reservation_lost",
                                  "fuse.snapshot_listed",
-                                 "fuse.system_call_restart",
                                  "fuse.truncation_raises_size",
                                  "kernel.attributes_ignored",
                                  "kernel.daemon_waited_for_directory",
