@@ -50,5 +50,8 @@ numbers. Without those checks its old mounts would serve a lost state, and a clo
 
 ## Tests
 
-`tests/client/restore_plan_test.cpp` runs in the simulator, as do half of the seeds of the scenario `cluster_restore`.
+`tests/client/restore_plan_test.cpp` runs in the simulator, as do some seeds of the scenario `cluster_restore`.
 `test_backup_of_each_release_can_be_restored` restores the stored clusters of 0.1.0, 0.2.0 and 0.3.0.
+
+The upgrade, the test and the replacement of `docs/operations.md` were followed once, with three servers of 0.3.0 and without systemd. That corrected
+one sentence: the restored servers wait for a missed one, instead of running without it.

@@ -28,3 +28,14 @@ clients closed, and the branches for 0.1.0 in `declare-lost` and `credential rev
   opens would miss the second, and would need the same merge code.
 - The servers' checks for format versions 2 and 3. After a full stop, a shard recovers epochs before the last server has started. Until
   then the old package may be installed again, so the shard must write the old format.
+
+## Checks with release 0.2.0
+
+CI no longer builds 0.2.0, so these were single runs with real processes.
+
+| Case | Result |
+|---|---|
+| One of three servers is upgraded | It ignores the others and logs the remedy. They continue to serve. |
+| All servers are upgraded under a running mount | Its session expired, and its saved files were recovered from the edges. It logged the remedy, and its calls waited. |
+| A new mount finds edges of 0.2.0 | It logs the remedy and does not use them. `finalize-upgrade` names them. |
+| All processes are killed while three mounts set the times of one file, and restart with 0.4.0 | In 4 of 4 runs the file had at least the last observed time, and `fsck` was clean. The outboxes were not inspected; `tests/participant/hot_file_test.cpp` covers such a change. |

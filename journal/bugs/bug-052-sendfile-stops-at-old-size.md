@@ -35,7 +35,7 @@ be wrong, and each later read would depend on a shrink, which the kernel can ign
 - After a truncation within a page of a file that is cached through an `O_RDWR` descriptor, or beside a waiting read or write, `FIONREAD` is too large for a few round trips. The
   attempt to apply those without a lease caused [bug 411](bug-411-fault-beside-unleased-shrink.md).
 - A mount whose session has expired keeps the old size until its next session. No request exists that it could fail.
-- A writer before 0.3.0 does not wait.
+- A writer before 0.3.0 did not wait. Such mounts are now [refused](../upgrade-end.md).
 
 ## Tests
 

@@ -25,7 +25,7 @@ return of the first, has passed the same waits.
 
 As in Linux, open file description locks do not count. The request does not distinguish them, so a cycle
 through a caller that the daemon cannot inspect is not reported, as on one mount. Nor is one through a mount
-before 0.3.0.
+before 0.3.0, which is now [refused](../upgrade-end.md).
 
 ## Tests
 
