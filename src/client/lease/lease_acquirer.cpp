@@ -179,9 +179,12 @@ PrefetchPlanner::Plan LeaseAcquirer::plan_request(ShardId shard_id, const LeaseN
 
 SharedOutcome LeaseAcquirer::find_request(ShardId shard_id, const LeaseNeeds& needs,
                                           uint64_t priority) const {
+  const bool is_mutation = std::ranges::any_of(needs.needs, is_exclusive, &LeaseNeed::mode);
   const auto is_sufficient = [&](const Request& candidate) {
-    // A younger operation's request may wait behind one that waits for this operation.
+    // A younger operation's request may wait behind one that waits for this operation. An exclusive
+    // one also waits for other readers, which may be unresponsive.
     return candidate.shard_id == shard_id && candidate.priority <= priority &&
+           (is_mutation || !candidate.is_exclusive) &&
            (!needs.was_denied ||
             (candidate.exact_needs && are_same_needs(*candidate.exact_needs, needs.needs))) &&
            std::ranges::all_of(needs.needs, [&](const LeaseNeed& need) {
@@ -306,6 +309,7 @@ SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireReques
   for (const proto::Lease& lease : message.required()) {
     // Only a prefix of a long range is certain to be granted; a repeated request then continues.
     raise_mode(request->required, get_range(lease), lease.mode());
+    request->is_exclusive = request->is_exclusive || is_exclusive(lease.mode());
     requests_by_object_[{lease.begin_inode_id(), number}] = &*request;
     request->after_sequence =
         std::max(request->after_sequence, get_released_sequence(get_range(lease)));

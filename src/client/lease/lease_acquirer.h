@@ -101,6 +101,7 @@ class LeaseAcquirer {
     TimePoint send_time;
     Sequence after_sequence = 0;
     RangeMap<LeaseMode> required;
+    bool is_exclusive = false;  // Some required lease is.
     std::vector<LeaseBarrier> barriers;
     SharedOutcome outcome;
     std::optional<LeaseNeedList> exact_needs;  // Set if it requires nothing else.

@@ -210,7 +210,8 @@ void AcquireScheduler::erase_waiter(Waiters::iterator element) {
 bool AcquireScheduler::is_behind_other_waiter(const Waiter& waiter) const {
   return std::ranges::any_of(waiter.request.required(), [&](const proto::Lease& lease) {
     return claims_.find_conflict(get_range(lease), lease.mode(), [&](const WaiterId& other_id) {
-      return other_id < waiter.id && other_id.origin.waiter_session_id != waiter.get_session_id();
+      return other_id < waiter.id && other_id.origin.waiter_session_id != waiter.get_session_id() &&
+             waiters_.at(other_id).overdue_holder_ids.empty();
     });
   });
 }
@@ -267,8 +268,10 @@ bool AcquireScheduler::evaluate_waiter(Waiter& waiter, GrantBudget& budget) {
     return false;
   }
   hot_objects_.narrow_request(waiter.request);
-  // A waiter behind a conflicting one recalls nothing yet, because it could not use the result.
-  if (!is_behind_other_waiter(waiter)) {
+  prune_overdue_holders(waiter);
+  // A waiter behind an overdue holder or a conflicting waiter recalls nothing yet, because it could
+  // not use the result.
+  if (waiter.overdue_holder_ids.empty() && !is_behind_other_waiter(waiter)) {
     if (!prepare_grant(waiter)) {
       recall_required_ranges(waiter);
     } else if (!is_waiting_for_prefetch(waiter) && serve_waiter(waiter, budget)) {
@@ -294,18 +297,72 @@ bool AcquireScheduler::prepare_grant(Waiter& waiter) {
          !has_required_conflict(tables_.leases, session_id, waiter.request);
 }
 
+bool AcquireScheduler::find_conflicting_lease(
+    const Waiter& waiter, SessionId holder_id,
+    absl::FunctionRef<bool(const KeyRange&, LeaseMode)> predicate) const {
+  return find_required_prefix(
+      tables_.leases, waiter.request, [&](const proto::Lease& lease, const KeyRange& prefix) {
+        bool is_found = false;
+        tables_.leases.visit_leases(holder_id, prefix, [&](const KeyRange& run, LeaseMode mode) {
+          is_found = is_found || (are_conflicting(mode, lease.mode()) && predicate(run, mode));
+        });
+        return is_found;
+      });
+}
+
+bool AcquireScheduler::awaits_recall(const Waiter& waiter, SessionId holder_id,
+                                     Duration min_age) const {
+  const TimePoint max_start_time = context_.get_runtime().get_time() - min_age;
+  return find_conflicting_lease(waiter, holder_id, [&](const KeyRange& range, LeaseMode) {
+    return recalls_.has_overdue_recall(holder_id, range, max_start_time);
+  });
+}
+
+void AcquireScheduler::prune_overdue_holders(Waiter& waiter) const {
+  std::vector<SessionId>& holder_ids = waiter.overdue_holder_ids;
+  while (!holder_ids.empty() && !awaits_recall(waiter, holder_ids.back(), waiter.recall_timeout)) {
+    holder_ids.pop_back();
+    if (holder_ids.empty()) {
+      waiter.recall_timeout *= 2;
+      waiter.last_recall.reset();
+    }
+  }
+}
+
+void AcquireScheduler::detect_overdue_holders(Waiter& waiter) {
+  std::erase_if(waiter.recalled_holder_ids, [&](SessionId holder_id) {
+    return !awaits_recall(waiter, holder_id, Duration::zero());
+  });
+  for (const SessionId holder_id : waiter.recalled_holder_ids) {
+    if (awaits_recall(waiter, holder_id, waiter.recall_timeout)) {
+      waiter.overdue_holder_ids.push_back(holder_id);
+    }
+  }
+  if (!waiter.overdue_holder_ids.empty()) {
+    PROBE("participant.recall_overdue");
+    waiter.recall_timer.reset();
+    // The other waiters for these holders have nothing to evaluate again.
+    for (const LeaseRange& claim : waiter.claims) {
+      claims_.find_conflict(claim.range, claim.mode, [&](const WaiterId& other_id) {
+        if (waiters_.at(other_id).overdue_holder_ids.empty()) {
+          wake_waiter(other_id);
+        }
+        return false;
+      });
+    }
+  } else if (!waiter.recalled_holder_ids.empty() &&
+             !(waiter.recall_timer && waiter.recall_timer->is_pending())) {
+    // `waiter` owns the timer, so it outlives the callback.
+    waiter.recall_timer.emplace(context_.get_runtime())
+        .start_once(waiter.recall_timeout, [this, &waiter] { detect_overdue_holders(waiter); });
+  }
+}
+
 bool AcquireScheduler::is_waiting_for_recovery(const Waiter& waiter) {
   for (const SessionId holder_id : recalls_.get_stalled_sessions()) {
-    bool is_waiting = false;
-    find_required_prefix(
-        tables_.leases, waiter.request, [&](const proto::Lease& lease, const KeyRange& prefix) {
-          tables_.leases.visit_leases(holder_id, prefix, [&](const KeyRange&, LeaseMode held_mode) {
-            is_waiting = is_waiting ||
-                         (survives_expiry(held_mode) && are_conflicting(held_mode, lease.mode()));
-          });
-          return is_waiting;
-        });
-    if (is_waiting) {
+    if (find_conflicting_lease(waiter, holder_id, [](const KeyRange&, LeaseMode mode) {
+          return survives_expiry(mode);
+        })) {
       waiter_ids_by_holder_.emplace(holder_id, waiter.id);
       return true;
     }
@@ -366,7 +423,9 @@ void AcquireScheduler::recall_required_ranges(Waiter& waiter) {
   add_desired_downgrades(waiter.request, conflicts);
   const std::vector<InodeId> status_read_ids(waiter.request.status_read_ids().begin(),
                                              waiter.request.status_read_ids().end());
+  waiter.recalled_holder_ids.clear();
   for (auto& [holder_id, limits] : conflicts) {
+    waiter.recalled_holder_ids.push_back(holder_id);
     hot_objects_.adapt_recall(holder_id, limits);
     if (recalls_.share_or_start_recall(holder_id, limits, waiter.id.origin, nullptr,
                                        status_read_ids)) {
@@ -384,6 +443,7 @@ void AcquireScheduler::recall_required_ranges(Waiter& waiter) {
   if (conflicts.size() >= kManyHolderCount) {
     waiter.last_recall = {conflicts.rbegin()->first, recalls_.get_last_generation()};
   }
+  detect_overdue_holders(waiter);
 }
 
 bool AcquireScheduler::recall_prefetched_ranges(Waiter& waiter, const GrantDraft& draft) {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -17,6 +19,7 @@
 #include "server/participant/contention_tracker.h"
 #include "server/participant/grant_draft.h"
 #include "server/participant/hot_object_policy.h"
+#include "server/participant/lease_conflicts.h"
 #include "server/participant/page_encoder.h"
 #include "server/participant/path_check.h"
 #include "server/participant/recall_dispatcher.h"
@@ -29,7 +32,8 @@ namespace epochfs::server {
 
 // Answers AcquireRequests. One that cannot be granted waits, in order of priority, while the
 // conflicting leases are recalled. A waiter's required ranges are reserved against later requests,
-// unless it waits for the recovery of an expired session, which may take indefinitely long.
+// unless it waits for an overdue recall or for the recovery of an expired session. Later requests
+// then overtake it, so that an unresponsive holder delays only those that conflict with its leases.
 //
 // A waiter is evaluated again only after an event that concerns it.
 //
@@ -80,6 +84,9 @@ class AcquireScheduler {
   [[nodiscard]] std::vector<proto::Blocker> list_blockers() const;
 
  private:
+  // Several round trips of an office link (journal/overdue-recalls.md).
+  static constexpr Duration kInitialRecallTimeout = std::chrono::milliseconds(250);
+
   // The recalls that a speculative prefetch has started.
   struct PrefetchWait {
     explicit PrefetchWait(Runtime& runtime) : timeout(runtime) {}
@@ -103,6 +110,13 @@ class AcquireScheduler {
     std::optional<Timer> poll_timer;
     // The last of many holders that were recalled, and the last generation at that time.
     std::optional<std::pair<SessionId, uint64_t>> last_recall;
+    // The age at which a recall is overdue. It doubles after each wait for overdue recalls, so that
+    // slow holders cannot starve the waiter.
+    Duration recall_timeout = kInitialRecallTimeout;
+    std::optional<Timer> recall_timer;
+    std::vector<SessionId> recalled_holder_ids;
+    // Unless this is empty, the waiter starts no recall and its claims delay no required range.
+    std::vector<SessionId> overdue_holder_ids;
     std::unique_ptr<PathCheck> paths;  // Null for a credential that may act as root.
     // The last required ranges serve the path check. They are recalled but not granted.
     int ancestor_range_count = 0;
@@ -133,6 +147,16 @@ class AcquireScheduler {
   // Returns whether no lease and no recall blocks the required ranges, after it has switched the
   // hot objects among them.
   bool prepare_grant(Waiter& waiter);
+  // Whether `predicate` accepts a lease of the holder that conflicts with a required range.
+  [[nodiscard]] bool find_conflicting_lease(
+      const Waiter& waiter, SessionId holder_id,
+      absl::FunctionRef<bool(const KeyRange&, LeaseMode)> predicate) const;
+  [[nodiscard]] bool awaits_recall(const Waiter& waiter, SessionId holder_id,
+                                   Duration min_age) const;
+  // Removes elements of `overdue_holder_ids` until the last one is still overdue.
+  void prune_overdue_holders(Waiter& waiter) const;
+  // Fills `overdue_holder_ids` from `recalled_holder_ids`, or schedules the next check.
+  void detect_overdue_holders(Waiter& waiter);
   // Each also makes the next release of the awaited holder wake the waiter.
   [[nodiscard]] bool is_waiting_for_recovery(const Waiter& waiter);
   [[nodiscard]] bool is_waiting_for_prefetch(const Waiter& waiter);

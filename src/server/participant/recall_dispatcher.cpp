@@ -146,6 +146,20 @@ bool RecallDispatcher::overlaps_recall(SessionId holder_id, const KeyRange& rang
   return is_overlapping;
 }
 
+bool RecallDispatcher::has_overdue_recall(SessionId holder_id, const KeyRange& range,
+                                          TimePoint max_start_time) const {
+  bool is_overdue = false;
+  if (const auto holder = holders_.find(holder_id); holder != holders_.end()) {
+    holder->second.coverage.visit_runs(range, [&](const KeyRange&, const Coverage& coverage) {
+      for (const auto& [generation, limit] : coverage) {
+        const Recall& recall = holder->second.recalls.at(generation);
+        is_overdue = is_overdue || (!recall.is_answered && recall.start_time <= max_start_time);
+      }
+    });
+  }
+  return is_overdue;
+}
+
 bool RecallDispatcher::is_release_expected(SessionId holder_id, uint64_t generation) const {
   const auto holder = holders_.find(holder_id);
   return holder != holders_.end() &&

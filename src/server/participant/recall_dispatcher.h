@@ -91,6 +91,9 @@ class RecallDispatcher {
   void remove_session(SessionId holder_id);
 
   [[nodiscard]] bool overlaps_recall(SessionId holder_id, const KeyRange& range) const;
+  // Whether an unanswered recall that overlaps `range` started at or before `max_start_time`.
+  [[nodiscard]] bool has_overdue_recall(SessionId holder_id, const KeyRange& range,
+                                        TimePoint max_start_time) const;
   // Whether a recall up to `generation` is outstanding and not stalled.
   [[nodiscard]] bool is_release_expected(SessionId holder_id, uint64_t generation) const;
   [[nodiscard]] const absl::btree_set<SessionId>& get_stalled_sessions() const {
@@ -99,8 +102,9 @@ class RecallDispatcher {
 
  private:
   struct Recall {
-    explicit Recall(Runtime& runtime) : repeat_timer(runtime) {}
+    explicit Recall(Runtime& runtime) : start_time(runtime.get_time()), repeat_timer(runtime) {}
 
+    TimePoint start_time;
     LeaseLimits limits;
     RecallOrigin origin;
     std::optional<proto::Speculation> speculation;
