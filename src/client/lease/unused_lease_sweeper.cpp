@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kStepInterval = std::chrono::milliseconds(250);
 // For a lease that no edge-backed mutation has used.
 constexpr Duration kUnusedTimeout = std::chrono::seconds(1);
+// For a lease on an object that the session has changed, unless it has resumed such changes.
+constexpr Duration kChangeTimeout = std::chrono::seconds(2);
 // A step ends once it has visited this many objects and leases.
 constexpr uint64_t kStepVisitCount = 4096;
 
@@ -141,8 +143,29 @@ void UnusedLeaseSweeper::run_step() {
       relinquisher_.lower_to_shared(unused_keys, [this] { --unanswered_request_count_; });
 }
 
+bool UnusedLeaseSweeper::update_change_history(const Inode& inode) {
+  constexpr size_t kStepCount = kChangeTimeout / kStepInterval;
+
+  const Sequence sequence = inode.last_change_sequence;
+  if (sequence <= idle_sequence_) {
+    return false;
+  }
+  if (const ChangeHistory* history = change_histories_.find_value(inode.inode_id);
+      history != nullptr && history->sequence > idle_sequence_ &&
+      (history->is_resumed || history->sequence != sequence)) {
+    change_histories_.get_or_add_value(inode.inode_id) = {sequence, /*is_resumed=*/true};
+    return true;
+  }
+  if (accepted_sequences_.size() <= kStepCount ||
+      sequence > accepted_sequences_[accepted_sequences_.size() - 1 - kStepCount]) {
+    return true;
+  }
+  change_histories_.get_or_add_value(inode.inode_id) = {sequence, /*is_resumed=*/false};
+  return false;
+}
+
 void UnusedLeaseSweeper::add_unused_keys(const Inode& inode, const KeyRange& run, TimePoint now,
-                                         RangeMap<bool>& keys) const {
+                                         RangeMap<bool>& keys) {
   const auto add_range = [&](const KeyRange& range) {
     if (range.overlaps(run)) {
       PROBE("client.unused_lease_swept");
@@ -151,9 +174,8 @@ void UnusedLeaseSweeper::add_unused_keys(const Inode& inode, const KeyRange& run
   };
   const bool may_be_needed = !ignores_demand_ && now - demand_time_ < kUnusedTimeout;
   const bool is_edge_backed = cache_.get_mode(run.begin) == proto::LEASE_MODE_EDGE_BACKED;
-  if (inode.last_change_sequence == 0
-          ? may_be_needed
-          : is_edge_backed && inode.last_change_sequence > idle_sequence_) {
+  if (inode.last_change_sequence == 0 ? may_be_needed
+                                      : is_edge_backed && update_change_history(inode)) {
     return;
   }
   if (is_edge_backed) {

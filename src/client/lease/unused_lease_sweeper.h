@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "client/lease/lease_relinquisher.h"
+#include "client/prefetch/history.h"
 
 namespace epochfs::client {
 
@@ -30,10 +31,18 @@ class UnusedLeaseSweeper {
   void record_shared_directory(InodeId directory_id, TimePoint now);
 
  private:
+  // Of a changed object whose lease was lowered.
+  struct ChangeHistory {
+    Sequence sequence = 0;    // Of its last change that a step has seen.
+    bool is_resumed = false;  // It was changed again within `exclusive_idle_timeout`.
+  };
+
   void run_step();
+  // Returns whether the session is still changing the object.
+  bool update_change_history(const Inode& inode);
   void lower_evicted_leases();
   void add_unused_keys(const Inode& inode, const KeyRange& run, TimePoint now,
-                       RangeMap<bool>& keys) const;
+                       RangeMap<bool>& keys);
 
   SessionContext& context_;
   const EpochPipeline& pipeline_;
@@ -48,6 +57,7 @@ class UnusedLeaseSweeper {
   absl::flat_hash_map<InodeId, TimePoint> pin_expiry_times_;
   std::deque<Sequence> accepted_sequences_;  // At each step within `exclusive_idle_timeout`.
   Sequence idle_sequence_ = 0;               // The mutations up to here are older than that.
+  HistoryMap<InodeId, ChangeHistory> change_histories_{context_.options};
   Key next_key_;
   size_t unanswered_request_count_ = 0;
   Timer step_timer_{context_.runtime};
