@@ -40,6 +40,9 @@ constexpr Duration kReplyTimeout = std::chrono::milliseconds(500);
 constexpr int kMaxFollowUpRoundCount = 24;
 // A holder that declined may hand its subtree over after the next misses.
 constexpr uint32_t kImmediateRetryCount = 3;
+// After this many misses in one burst, a prefetch for changes also recalls what several sessions
+// read. A removal of their tree would otherwise take a recall for each file.
+constexpr uint32_t kBulkChangeMissCount = 32;
 
 bool is_directory(const EntryTarget& target) {
   return target.child_type == proto::FILE_TYPE_DIRECTORY;
@@ -259,6 +262,8 @@ proto::Prefetch PrefetchStream::make_prefetch(std::span<const EntryTarget> roots
     PROBE("client.prefetch_reclaims");
     speculation.set_is_reclaim(true);
   }
+  speculation.set_spares_readers(is_exclusive(last_miss_.mode) &&
+                                 scope_->miss_count < kBulkChangeMissCount);
   visit_ancestors(session_.cache, scope_->lowest_directory_id, [&](const Inode& directory) {
     speculation.add_traversed_directory_ids(directory.inode_id);
     return speculation.traversed_directory_ids_size() < kMaxTraversedDirectoryCount;

@@ -12,6 +12,7 @@ constexpr uint64_t kCacheDivisor = 4;
 constexpr uint64_t kMinWindowLimit = 16;
 // Each round walks its window while it holds the client.
 constexpr uint64_t kMaxWindowLimit = 131072;
+constexpr size_t kMaxRecallBoundaryCount = 4096;
 
 }  // namespace
 
@@ -30,7 +31,23 @@ void TreePrefetcher::record_miss(const LeaseMiss& miss) {
     }
   }
   move_ancestor_cursors(miss.directory_id);
-  (is_exclusive(miss.mode) ? writes_ : reads_).record_miss(miss, adapt_window_limit());
+  if (is_exclusive(miss.mode)) {
+    writes_.record_miss(miss, adapt_window_limit());
+  } else {
+    (follows_recall(miss) ? rereads_ : reads_).record_miss(miss, adapt_window_limit());
+  }
+}
+
+bool TreePrefetcher::follows_recall(const LeaseMiss& miss) const {
+  const TimePoint min_time = context_.runtime.get_time() - kScopeTimeout;
+  bool is_recalled = false;
+  for (const KeyRange& range :
+       {make_object_range(miss.inode_id), make_object_range(miss.directory_id, kStatusPosition)}) {
+    recall_times_.visit_runs(range, [&](const KeyRange&, const std::optional<TimePoint>& time) {
+      is_recalled = is_recalled || time > min_time;
+    });
+  }
+  return is_recalled;
 }
 
 void TreePrefetcher::move_ancestor_cursors(InodeId directory_id) {
@@ -56,6 +73,7 @@ void TreePrefetcher::record_lookup(InodeId directory_id, const EntryName& name, 
   }
   cursor_.move_to_child(directory_id, name, child_id);
   reads_.record_use_count(context_.counters.prefetch.used_object_count);
+  rereads_.record_use_count(context_.counters.prefetch.used_object_count);
 }
 
 void TreePrefetcher::record_listing(Inode& directory, uint64_t first_position) {
@@ -63,11 +81,24 @@ void TreePrefetcher::record_listing(Inode& directory, uint64_t first_position) {
   directory.listing_position = first_position;
   cursor_.move_to_position(directory.inode_id, first_position);
   reads_.record_use_count(context_.counters.prefetch.used_object_count);
+  rereads_.record_use_count(context_.counters.prefetch.used_object_count);
 }
 
 void TreePrefetcher::record_first_change() { writes_.record_use_count(++changed_object_count_); }
 
+void TreePrefetcher::record_recall(const proto::Recall& recall) {
+  for (const proto::Lease& limit : recall.limits()) {
+    if (recall_times_.get_boundary_count() > kMaxRecallBoundaryCount) {
+      recall_times_ = {};
+    }
+    if (!is_readable(limit.mode())) {
+      recall_times_.assign_value(get_range(limit), context_.runtime.get_time());
+    }
+  }
+}
+
 void TreePrefetcher::record_speculative_recall(const proto::Recall& recall) {
+  record_recall(recall);
   uint64_t readable_count = 0;
   uint64_t exclusive_count = 0;
   for (const proto::Lease& limit : recall.limits()) {
@@ -79,6 +110,7 @@ void TreePrefetcher::record_speculative_recall(const proto::Recall& recall) {
     });
   }
   reads_.record_loss(recall.speculation().scope_directory_id(), readable_count);
+  rereads_.record_loss(recall.speculation().scope_directory_id(), readable_count);
   writes_.record_loss(recall.speculation().scope_directory_id(), exclusive_count);
 }
 

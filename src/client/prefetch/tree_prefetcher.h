@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "client/cache/object_cache.h"
@@ -8,11 +9,13 @@
 #include "client/prefetch/prefetch_stream.h"
 #include "client/prefetch/walk_cursor.h"
 #include "client/session_context.h"
+#include "model/range_map.h"
 
 namespace epochfs::client {
 
 // Follows a program through the tree, and fetches the leases and records ahead of it in the
-// background: one stream for reads, and one for changes.
+// background: one stream for reads, one for changes, and one for reads of what other sessions have
+// recalled. Such a miss says nothing about the rest of the tree, so it must not widen the first.
 class TreePrefetcher {
  public:
   TreePrefetcher(SessionContext& context, ObjectCache& cache, PrefetchStream::Sender sender)
@@ -21,6 +24,8 @@ class TreePrefetcher {
         sender_(std::move(sender)),
         reads_({context, cache, cursor_, ancestor_cursors_, listing_times_, sender_},
                kScopeTimeout),
+        rereads_({context, cache, cursor_, ancestor_cursors_, listing_times_, sender_},
+                 kBurstTimeout),
         writes_({context, cache, cursor_, ancestor_cursors_, listing_times_, sender_},
                 kBurstTimeout) {}
 
@@ -30,12 +35,15 @@ class TreePrefetcher {
   void record_listing(Inode& directory, uint64_t first_position);
   // Reports the first change to an object since it was cached.
   void record_first_change();
-  // Reports the accepted limits, before they are applied.
+  // Each reports the accepted limits of a recall for another session, before they are applied.
+  void record_recall(const proto::Recall& recall);
   void record_speculative_recall(const proto::Recall& recall);
 
   [[nodiscard]] const ListingTimes& get_listing_times() const { return listing_times_; }
 
  private:
+  // Whether the object, or the status or a name of its directory, was recalled recently.
+  [[nodiscard]] bool follows_recall(const LeaseMiss& miss) const;
   void move_ancestor_cursors(InodeId directory_id);
   // Lowers the limit on the windows while more objects are evicted unused than are used.
   uint64_t adapt_window_limit();
@@ -47,7 +55,9 @@ class TreePrefetcher {
   AncestorCursors ancestor_cursors_{context_.options};
   ListingTimes listing_times_{context_.options};
   PrefetchStream reads_;
+  PrefetchStream rereads_;
   PrefetchStream writes_;
+  RangeMap<std::optional<TimePoint>> recall_times_;
   uint64_t changed_object_count_ = 0;
   uint32_t halving_count_ = 0;
   // The counts at the last change of `halving_count_`.

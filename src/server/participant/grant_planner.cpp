@@ -60,6 +60,7 @@ bool is_unleased_orphan(const GrantPlanner::Inputs& inputs, InodeId inode_id) {
 
 Result<void> GrantPlanner::plan_grant(const proto::AcquireRequest& request) {
   draft_.limit_optional_records(request.optional_limit_bytes());
+  spares_readers_ = request.prefetch().speculation().spares_readers();
   for (const proto::Lease& lease : request.required()) {
     RETURN_IF_ERROR(add_required_range(request, lease));
     if (draft_.get_size_bytes() > kMaxRequiredBytes) {
@@ -295,8 +296,17 @@ bool GrantPlanner::is_available(const KeyRange& range, LeaseMode mode, bool igno
                                 inputs_.tables.hot_objects.contains(range.begin.inode_id);
   return !is_in_hot_object && !inputs_.recalls.overlaps_recall(session_id, range) &&
          !inputs_.claims.has_conflict(session_id, range, mode) &&
-         (ignores_holders ||
-          inputs_.tables.leases.is_grantable(session_id, range, mode, segment_budget_));
+         (ignores_holders
+              ? !(spares_readers_ && has_several_holders(range, mode))
+              : inputs_.tables.leases.is_grantable(session_id, range, mode, segment_budget_));
+}
+
+bool GrantPlanner::has_several_holders(const KeyRange& range, LeaseMode mode) const {
+  size_t holder_count = 0;
+  inputs_.tables.leases.visit_conflicts(inputs_.session_id,
+                                        make_key_range(range.begin.inode_id, range.begin.position),
+                                        mode, [&](SessionId, const KeyRange&) { ++holder_count; });
+  return holder_count > 1;
 }
 
 LeaseMode GrantPlanner::choose_prefetch_mode(const KeyRange& range, LeaseMode mode) {

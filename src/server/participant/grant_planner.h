@@ -69,6 +69,8 @@ class GrantPlanner {
 
   // Whether an optional range may be added. Deducts its segments from `segment_budget_`.
   [[nodiscard]] bool is_available(const KeyRange& range, LeaseMode mode, bool ignores_holders);
+  // Whether `mode` conflicts with several sessions on the first key of `range`.
+  [[nodiscard]] bool has_several_holders(const KeyRange& range, LeaseMode mode) const;
   // Returns `mode`, SHARED or NONE, whichever is the first that the prefetch may take.
   [[nodiscard]] LeaseMode choose_prefetch_mode(const KeyRange& range, LeaseMode mode);
   // Returns the strongest mode up to `mode` in which the object is granted unless required.
@@ -88,6 +90,7 @@ class GrantPlanner {
   Inputs inputs_;
   GrantDraft& draft_;
   size_t segment_budget_;
+  bool spares_readers_ = false;  // See proto::Speculation.
 };
 
 }  // namespace epochfs::server
