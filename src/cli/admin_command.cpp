@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <memory>
 #include <string>
+#include <vector>
 
+#include "admin/edge_leases.h"
 #include "admin/epoch_export.h"
 #include "admin/eviction.h"
 #include "config/cluster_config.h"
@@ -44,6 +46,37 @@ Result<void> print_sessions(admin::AdminConnection& connection, const AdminOptio
   return check_all_shards_answered(list);
 }
 
+Result<void> check_site(admin::AdminConnection& connection, const AdminOptions& options) {
+  if (find_site(connection.get_cluster_map(), options.site_name) == nullptr) {
+    connection.refresh_cluster_map();
+  }
+  if (find_site(connection.get_cluster_map(), options.site_name) == nullptr) {
+    return make_error(std::errc::invalid_argument, "--site {:?} is not a site of {}",
+                      options.site_name, options.config_path.string());
+  }
+  return {};
+}
+
+Result<void> print_leases(admin::AdminConnection& connection, const AdminOptions& options) {
+  connection.refresh_cluster_map();  // An outdated map lacks the added shards.
+  RETURN_IF_ERROR(check_site(connection, options));
+  ASSIGN_OR_RETURN(const admin::SessionList list, admin::list_sessions(connection));
+  RETURN_IF_ERROR(check_all_shards_answered(list));
+  std::vector<SessionId> session_ids;
+  for (const proto::SessionSummary& session : list.sessions) {
+    if (session.site_name() == options.site_name) {
+      session_ids.push_back(session.state().session_id());
+    }
+  }
+  ASSIGN_OR_RETURN(const std::vector<admin::LeasedPath> paths,
+                   admin::list_edge_leases(connection, session_ids));
+  fmt::print("{:<20} {}\n", "SESSION", "PATH");
+  for (const auto& [path, session_id] : paths) {
+    fmt::print("{:<20} {:?}\n", session_id, path);
+  }
+  return {};
+}
+
 Result<void> evict_and_report(admin::AdminConnection& connection, SessionId session_id) {
   ASSIGN_OR_RETURN(const proto::SessionState state, admin::evict_session(connection, session_id));
   if (state.is_evicted()) {
@@ -61,13 +94,7 @@ Result<void> evict_sessions(admin::AdminConnection& connection, const AdminOptio
   if (options.site_name.empty()) {
     return evict_and_report(connection, options.session_id);
   }
-  if (find_site(connection.get_cluster_map(), options.site_name) == nullptr) {
-    connection.refresh_cluster_map();
-  }
-  if (find_site(connection.get_cluster_map(), options.site_name) == nullptr) {
-    return make_error(std::errc::invalid_argument, "--site {:?} is not a site of {}",
-                      options.site_name, options.config_path.string());
-  }
+  RETURN_IF_ERROR(check_site(connection, options));
   ASSIGN_OR_RETURN(const admin::SessionList list, admin::list_sessions(connection));
   size_t failure_count = 0;
   for (const proto::SessionSummary& session : list.sessions) {
@@ -169,6 +196,11 @@ void add_admin_command(CLI::App& parent) {
         ->type_name("ID");
   };
   add_action(admin, options, "sessions", "List the sessions", print_sessions);
+  add_action(admin, options, "leases", "List the paths that a cut of a site would block",
+             print_leases)
+      .add_option("--site", options->site_name, "The site")
+      ->type_name("NAME")
+      ->required();
 
   CLI::App& evict =
       add_action(admin, options, "evict",

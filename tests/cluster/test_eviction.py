@@ -93,3 +93,26 @@ def test_evicted_epochs_are_exported_and_reported_as_lost(start_cluster, tmp_pat
     run_admin(cluster, "discard", "--session", session_id)
     assert "evicted" not in run_admin(cluster, "sessions").stdout
     cluster.check_file_system(1)
+
+
+def test_leases_lists_the_paths_that_a_cut_site_blocks(start_cluster):
+    cluster = start_cluster(servers=3, sites=2)
+    (cluster.mounts[1] / "team" / "ci").mkdir(parents=True)
+    job_directory = cluster.mounts[0] / "team" / "ci" / "job-1"
+    job_directory.mkdir()
+    for index in range(5000):  # More than one report covers.
+        (job_directory / str(index)).symlink_to("target")
+    job_directory.with_name("job-2").mkdir()
+    cluster.flush(0)
+    session_id = str(cluster.get_status(0)["session"]["session_id"])
+
+    def list_leases():
+        lines = run_admin(cluster, "leases", "--site", "site-0").stdout.splitlines()
+        return [line.split() for line in lines[1:]]
+
+    expected_leases = [[session_id, '"/team/ci/job-1"'], [session_id, '"/team/ci/job-2"']]
+    wait_until(lambda: list_leases() == expected_leases)
+    cluster.partition("site-0")
+    assert list_leases() == expected_leases
+    cluster.heal()
+    assert "is not a site" in run_admin(cluster, "leases", "--site", "none", check=False).stderr

@@ -327,6 +327,7 @@ void Coordinator::start_status_query(proto::ClusterStatusRequest request,
                                      const Requester& requester) {
   if (request.has_path_query() && !credential.may_act_as_root()) {
     request.mutable_path_query()->clear_names();
+    request.mutable_path_query()->clear_scan();
   }
   const auto is_waiter_visible = [this, credential](SessionId waiter_id) {
     const auto session = sessions_.find(waiter_id);
