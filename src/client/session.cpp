@@ -54,6 +54,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
                     environment.is_object_needed),
       references(environment.references),
       paths(environment.paths) {
+  context.find_oldest_recall = [this] { return recalls.find_oldest_recall(); };
   link->set_handlers({
       .on_notification =
           [this,

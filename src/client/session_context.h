@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <optional>
 #include <string>
 
 #include "client/client.h"
@@ -40,6 +42,7 @@ struct SessionContext {
   uint64_t standing_credit_bytes = kMinStandingCreditBytes;  // As of the latest renewal.
   std::string delta_secret{};                                // The same.
   bool is_uploading = false;                                 // A batch is not committed yet.
+  std::function<std::optional<proto::UnansweredRecall>()> find_oldest_recall{};
 
   // The shares of the memory limit. The remainder covers batches and replies in flight.
   [[nodiscard]] uint64_t get_metadata_limit_bytes() const { return options.memory_limit_bytes / 2; }

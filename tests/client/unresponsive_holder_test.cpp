@@ -129,6 +129,43 @@ TEST_F(UnresponsiveHolder, SlowReadersDoNotStarveAWriter) {
   EXPECT_TRUE(write->has_value());
 }
 
+TEST_F(UnresponsiveHolder, ExpiresAlthoughItCommitsUnrelatedChanges) {
+  TestClient& holder = add_holder(caches_[0]);
+  const InodeId log_id = holder.create_file("/log").value();
+  cluster_.run_for(5s);
+  ASSERT_EQ(holder.read_file("/home/notes"), "old");
+  caches_[0].invalidation_delay = 1h;
+  const auto write = start_notes_write();
+  cluster_.run_for(200ms);
+  caches_[0].invalidation_delay = {};
+  for (int second = 0; second < 60 && !write->has_value(); ++second) {
+    holder.start_attempt(
+        [=](client::Operation& operation) { return operation.write_data(log_id, 0, "x", {}); });
+    cluster_.run_for(1s);
+    EXPECT_TRUE(second > 25 || !write->has_value());
+  }
+  EXPECT_TRUE(write->has_value());
+}
+
+TEST_F(UnresponsiveHolder, KeepsItsSessionWhileItWritesBackTheRecalledFile) {
+  TestClient& holder = add_holder(caches_[0]);
+  const InodeId file_id = holder.create_file("/mapped").value();
+  cluster_.run_for(5s);
+  const auto session_id = holder.get_status().session_id;
+  ASSERT_OK(holder.write_file("/mapped", 0, "x"));  // Acquires the pins.
+  caches_[0].write_back_delay = 100s;
+  const auto read = builder_.start_attempt(
+      [=](client::Operation& operation) { return operation.read_data(file_id, 0, 100); });
+  for (uint64_t offset = 0; offset < 99; ++offset) {
+    ASSERT_OK(holder.write_file("/mapped", offset, "x"));
+    cluster_.run_for(1s);
+  }
+  cluster_.run_for(2s);
+  ASSERT_TRUE(read->has_value());
+  EXPECT_EQ(read->value(), std::string(99, 'x'));
+  EXPECT_EQ(holder.get_status().session_id, session_id);
+}
+
 TEST_F(UnresponsiveHolder, ACutOfficeBlocksNoDirectoryThatItHasStoppedChanging) {
   TestClient& holder = add_holder(caches_[0]);
   ASSERT_OK(writer_.create_directory("/ci"));

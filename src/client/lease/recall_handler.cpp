@@ -124,6 +124,7 @@ void RecallHandler::record_required_recall(PendingRecall& pending) {
                                                pending.unshared_directory_ids);
     }
   }
+  session_.acquirer.get_prefetcher().record_recall(pending.recall);
   pending.shared_directory_ids = session_.activity.list_shared_directories(pending.recall);
 }
 
@@ -234,6 +235,26 @@ void RecallHandler::write_back_upper_cache(RecallIterator pending) {
   // A call that blocks the write-back must stop waiting for pins and edge backing; see LeaseCheck.
   session_.context.runtime.post_task(lifetime_.guard_callback(session_.retry_all_operations));
   pending->write_back_ranges = std::move(ranges);
+}
+
+std::optional<proto::UnansweredRecall> RecallHandler::find_oldest_recall() const {
+  const auto oldest = std::ranges::find_if(recalls_, [](const PendingRecall& pending) {
+    return pending.is_started && !pending.is_invalidated;
+  });
+  if (oldest == recalls_.end()) {
+    return std::nullopt;
+  }
+  Sequence flush_sequence = oldest->flush_sequence;
+  for (const KeyRange& range : oldest->write_back_ranges) {
+    session_.cache.visit_inodes(range, [&](const Inode& inode) {
+      flush_sequence = std::max(flush_sequence, inode.last_change_sequence);
+    });
+  }
+  proto::UnansweredRecall recall;
+  recall.set_shard_id(oldest->shard_id);
+  recall.set_generation(oldest->recall.generation());
+  recall.set_flush_sequence(flush_sequence);
+  return recall;
 }
 
 bool RecallHandler::is_writing_back(InodeId inode_id) const {

@@ -50,6 +50,7 @@ class RecallHandler {
   void start_ready_recalls();
   // Whether a recall of the object is waiting for the write-back of the upper cache.
   [[nodiscard]] bool is_writing_back(InodeId inode_id) const;
+  [[nodiscard]] std::optional<proto::UnansweredRecall> find_oldest_recall() const;
   [[nodiscard]] ActiveReads& get_active_reads() { return active_reads_; }
 
  private:

@@ -69,6 +69,9 @@ proto::Message SessionLease::make_renewal() const {
   request.mutable_renew_session()->set_round_trip_ms(
       static_cast<uint32_t>(context_.clock.get_min_round_trip() / std::chrono::milliseconds(1)));
   request.mutable_renew_session()->set_is_uploading(context_.is_uploading);
+  if (std::optional<proto::UnansweredRecall> recall = context_.find_oldest_recall()) {
+    *request.mutable_renew_session()->mutable_oldest_recall() = *std::move(recall);
+  }
   request.mutable_renew_session()->set_revocation_count(
       context_.link.get_revocations().get_count());
   return request;

@@ -75,6 +75,12 @@ void ActiveSession::renew_lease(const proto::RenewSessionRequest& request,
       }
     }));
     recalls_.record_renewal(get_time());
+    // An invalidation can wait for a call that waits for the backlog or for a shard.
+    const bool has_committed = std::exchange(has_committed_since_renewal_, false);
+    recalls_.record_oldest_recall(
+        request.oldest_recall(), session_.get_committed_sequence(),
+        (!has_committed && (is_client_uploading_ || !outbox_.is_empty())) ||
+            relay_.is_awaiting_shard());
     proto::Message reply = make_state_reply(session_.record.state());
     reply.mutable_session_state()->set_standing_credit_bytes(
         session_.flow_control.credits.get_standing_credit_bytes());
@@ -146,6 +152,7 @@ void ActiveSession::restart_lease_timer(int elapsed_step_count) {
 
 void ActiveSession::handle_finished_batch(bool is_committed) {
   if (is_committed) {
+    has_committed_since_renewal_ = true;
     recalls_.record_progress(get_time());
   }
   relay_.relay_held_requests();

@@ -48,6 +48,7 @@ class ActiveSession {
   RequestRelay relay_;
   Duration round_trip_{};             // As of the latest renewal.
   bool is_client_uploading_ = false;  // The same.
+  bool has_committed_since_renewal_ = false;
   uint64_t renewal_count_ = 0;
   Timer lease_timer_;
   Requester latest_renewer_;

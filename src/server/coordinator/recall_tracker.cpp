@@ -10,6 +10,10 @@ namespace {
 // With the default lease, the batches that a client has in flight need about 2 Mbit/s.
 constexpr int kUploadLeasePeriodCount = 8;
 
+RecallTracker::RecallId get_recall_id(const proto::UnansweredRecall& recall) {
+  return {recall.shard_id(), recall.generation()};
+}
+
 }  // namespace
 
 bool RecallTracker::record_recall(const RecallId& recall_id, TimePoint now,
@@ -24,6 +28,10 @@ bool RecallTracker::record_recall(const RecallId& recall_id, TimePoint now,
   Recall& recall =
       recalls_.try_emplace(recall_id, Recall{get_reachable_duration(now), now}).first->second;
   recall.latest_time = now;
+  if (recall_id == get_recall_id(oldest_recall_) &&
+      stuck_duration_ >= get_session_timeout(lease_duration_)) {
+    return true;
+  }
   return get_reachable_duration(now) - std::max(recall.start_offset, progress_offset_) >=
          (is_awaiting_batch ? lease_duration_ * kUploadLeasePeriodCount
                             : get_session_timeout(lease_duration_));
@@ -32,6 +40,19 @@ bool RecallTracker::record_recall(const RecallId& recall_id, TimePoint now,
 void RecallTracker::record_renewal(TimePoint now) {
   renewal_offset_ = get_reachable_duration(now);
   renewal_time_ = now;
+}
+
+void RecallTracker::record_oldest_recall(const proto::UnansweredRecall& recall,
+                                         Sequence committed_sequence, bool is_client_blocked) {
+  if (get_recall_id(recall) != get_recall_id(oldest_recall_) ||
+      recall.flush_sequence() != oldest_recall_.flush_sequence() ||
+      recall.flush_sequence() > committed_sequence) {
+    stuck_duration_ = {};
+  } else if (!is_client_blocked) {
+    stuck_duration_ += renewal_offset_ - oldest_recall_offset_;
+  }
+  oldest_recall_ = recall;
+  oldest_recall_offset_ = renewal_offset_;
 }
 
 Duration RecallTracker::get_reachable_duration(TimePoint now) const {

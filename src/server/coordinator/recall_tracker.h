@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "model/identifiers.h"
+#include "proto/session.pb.h"
 
 namespace epochfs::server {
 
@@ -22,6 +23,11 @@ class RecallTracker {
   // With `is_awaiting_batch` the limit is several lease periods, because a slow link shows no
   // progress until a whole batch has arrived.
   bool record_recall(const RecallId& recall_id, TimePoint now, bool is_awaiting_batch = false);
+  // Call it after record_renewal. The client's oldest recall is stuck while it needs no further
+  // commit. Other commits and releases are then no progress for it. `is_client_blocked` excludes
+  // the time since the previous renewal.
+  void record_oldest_recall(const proto::UnansweredRecall& recall, Sequence committed_sequence,
+                            bool is_client_blocked);
   void record_release(const RecallId& recall_id, TimePoint now);
   // A long gap between two renewals means that the client was unreachable. Only two renewal
   // intervals of each gap count against its recalls.
@@ -44,6 +50,9 @@ class RecallTracker {
   TimePoint renewal_time_;
   Duration renewal_offset_{};
   Duration progress_offset_{};
+  proto::UnansweredRecall oldest_recall_;
+  Duration oldest_recall_offset_{};  // Of its latest report.
+  Duration stuck_duration_{};        // Of `oldest_recall_`.
   TimePoint next_pruning_time_ = TimePoint::min();
 };
 
