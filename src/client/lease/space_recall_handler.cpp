@@ -55,9 +55,9 @@ void SpaceRecallHandler::start_release(InodeId inode_id) {
     ranges.back().end += kBlockBytes;
   }
   session_.upper_cache->release_page_space(
-      inode_id, std::move(ranges),
-      lifetime_.guard_callback(
-          [this, inode_id](const KeptPages& kept) { finish_release(inode_id, kept); }));
+      inode_id, ranges, lifetime_.guard_callback([this, inode_id](const KeptPages& kept) {
+        finish_release(inode_id, kept);
+      }));
 }
 
 void SpaceRecallHandler::finish_release(InodeId inode_id, const KeptPages& kept) {
