@@ -3,10 +3,11 @@
 import errno
 import json
 import os
+import subprocess
 from random import Random
 
 import pytest
-from harness import run_epochfs, wait_until
+from harness import EPOCHFS, run_epochfs, wait_until
 
 BLOCK_BYTES = 64 << 10
 CONTENT = Random(1).randbytes(64 * BLOCK_BYTES)
@@ -35,13 +36,13 @@ def list_defects(cluster):
     return json.loads(result.stdout)["defects"]
 
 
-def restart_with_damage(start_cluster, damage_server):
+def restart_with_damage(start_cluster, damage_server, server_ids=range(3)):
     cluster = start_cluster(servers=3, shards=1, edges=0, rtt="0ms")
     (cluster.mounts[0] / "large").write_bytes(CONTENT)
     for index in range(100, 400):
         (cluster.mounts[0] / str(index)).write_bytes(make_small_content(index))
     cluster.down()
-    for server_id in range(3):
+    for server_id in server_ids:
         damage_server(cluster, server_id)
     cluster.up()
     cluster.run_admin("status", "--wait", "1min")
@@ -82,6 +83,23 @@ def test_fsck_reports_each_damaged_replica_and_all_are_repaired(start_cluster, d
     wait_until(lambda: not list(cluster.directory.glob("data/*/shard-0/current/DAMAGED")))
     assert "compared 3 replicas: clean" in run_epochfs("fsck", cluster.mounts[1]).stdout
     assert not list(cluster.directory.glob("data/*/shard-0/damaged"))
+
+
+def test_scrub_repairs_a_follower_whose_damage_no_client_reads(start_cluster):
+    cluster = restart_with_damage(start_cluster, damage_block, [2])
+    cluster.kill_node("server-2")
+    arguments = [
+        *("server", "--config", cluster.directory / "cluster.toml", "--id", "2"),
+        *("--credential", cluster.directory / "credentials/server-2.pem"),
+        *("--data-directory", cluster.directory / "data/server-2", "--scrub-interval", "1s"),
+    ]
+    with subprocess.Popen([EPOCHFS, *arguments], stderr=subprocess.PIPE, text=True) as server:
+        try:
+            assert any("repaired the damaged keys" in line for line in server.stderr)
+            wait_until(lambda: get_shard(cluster)["stores"][-1]["scrubbed_bytes"] > len(CONTENT))
+        finally:
+            server.kill()
+    cluster.up()
 
 
 def test_block_without_an_intact_copy_fails_only_its_own_reads(start_cluster):

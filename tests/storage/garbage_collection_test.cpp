@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/directory_size.h"
+#include "storage/damage_registry.h"
 #include "storage/disk_budget.h"
 #include "storage/file.h"
 #include "storage/rocksdb_store.h"
@@ -67,6 +68,26 @@ TEST_F(GarbageCollection, FreesValuesThatWereErasedBeforeARestart) {
   store_->flush_batches();
   store_.reset();
   store_ = get_or_abort(open_rocksdb_store(directory_, {.blob_file_bytes = kMiB}));
+  EXPECT_LT(collect_garbage(kMiB), 6 * kMiB);
+}
+
+TEST_F(GarbageCollection, FailsOnceAtADamagedValueAndResumesAfterItsRepair) {
+  erase_all_but_every_fourth_value();
+  store_.reset();
+  const std::filesystem::path blob_path = list_files(directory_, ".blob").front();
+  flip_bit(blob_path, 1000);
+  const RocksDbStoreOptions options{.on_damage = [] { throw std::runtime_error("restart"); },
+                                    .blob_file_bytes = kMiB};
+  const CollectionLimits limits{.temporary_bytes = kGiB};
+  EXPECT_THROW(get_or_abort(open_rocksdb_store(directory_, options))->collect_garbage(limits),
+               std::runtime_error);
+
+  store_ = get_or_abort(open_rocksdb_store(directory_, options));
+  EXPECT_TRUE(store_->get_damage().needs_scrub());
+  store_->collect_garbage(limits);
+  EXPECT_FALSE(store_->read_value("000"));
+  store_->get_damage().set_needs_scrub(false);
+  store_->repair_interval(make_single_key_interval("000"), make_batch({{"000", records_["000"]}}));
   EXPECT_LT(collect_garbage(kMiB), 6 * kMiB);
 }
 

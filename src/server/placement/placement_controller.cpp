@@ -219,10 +219,11 @@ void PlacementController::run_round(Duration interval) {
     }
   }
   std::optional<proto::ClusterMap> map = plan_step(status);
+  if (!map) {
+    map = record_first_leaders(status, interval);
+  }
   const bool is_busy = map || has_running_steps(map_);
   if (map) {
-    dependencies_.set_map(*std::move(map));
-  } else if (map = record_first_leaders(status, interval); map) {
     dependencies_.set_map(*std::move(map));
   } else if (proto::ClusterMap trimmed = map_;
              drop_old_origins(trimmed, servers_.get_min_map_version())) {
