@@ -57,7 +57,7 @@ had waited through an expiry overwrite the next holder's data.
 | Option | Outcome |
 |---|---|
 | Treat it as a discard, and fail the mount until `recover` | Not built. One `cargo` lock would stop every build of the machine after a cut that lost nothing. |
-| Take the lock again if nobody else did | Not built. The shard frees the locks at the expiry, and keeps no history. |
+| Take the lock again if nobody else did | [Built later](lock-reclaim.md). It leaves the case in which somebody did. |
 | Fail the changes of the opener of the file and of its descendants | Chosen. The process that locks is no use: in `exec 9>lock; flock 9` it has exited at once. |
 
 For a daemon, whose opener has exited, the descriptors in `/proc/PID/fdinfo` decide. The first version

@@ -28,6 +28,9 @@ index of the write-ahead log. If a holder maps a file, and each handle of it has
 `open` now revokes that kernel inode, and restarts with a new one (`src/fuse/handlers/lost_mappings.cpp`). Those
 descriptors failed for good anyway. Other calls that meet the old inode get `ESTALE`, and restart too.
 
+A lock that no other mount has taken is no longer lost at all; see [Reclaiming file locks](../lock-reclaim.md) and
+`tests/cluster/test_lock_reclaim.py`.
+
 ## Failed attempts
 
 The first version applied to any file that only holders had open. A read-write `open` by another process revoked their kernel inode, and

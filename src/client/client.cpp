@@ -99,19 +99,30 @@ class SessionClient final : public Client {
   }
 
   Result<void> unlock_range(const FileLock& lock) override {
+    RETURN_IF_ERROR(sessions_.get_lock_reclaimer().unlock_range(lock));
     Session* session = sessions_.get_session();
     return session != nullptr ? session->locks.unlock_range(lock) : Result<void>();
   }
 
   void unlock_file_handle(InodeId inode_id, uint64_t file_handle) override {
-    sessions_.forget_lost_lock(file_handle);
+    sessions_.get_lock_reclaimer().unlock_file_handle(inode_id, file_handle);
     if (Session* session = sessions_.get_session()) {
       session->locks.unlock_file_handle(inode_id, file_handle);
     }
   }
 
   [[nodiscard]] const absl::btree_set<uint64_t>& get_lost_lock_handles() const override {
-    return sessions_.get_lost_lock_handles();
+    return sessions_.get_lock_reclaimer().get_lost_handles();
+  }
+
+  [[nodiscard]] Result<void> check_handle_locks(uint64_t file_handle) const override {
+    if (!has_lost_lock(file_handle)) {
+      return {};
+    }
+    return make_error(sessions_.get_lock_reclaimer().is_suspended(file_handle)
+                          ? kLockSuspended
+                          : std::errc::io_error,
+                      "a lock of file_handle={} has ended with its session", file_handle);
   }
 
   [[nodiscard]] std::optional<FileLock> find_local_conflict(const FileLock& lock) const override {

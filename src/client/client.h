@@ -156,11 +156,14 @@ class Client {
   virtual Result<void> unlock_range(const FileLock& lock) = 0;
   // Removes the locks that were set through the handle, and forgets the handle.
   virtual void unlock_file_handle(InodeId inode_id, uint64_t file_handle) = 0;
-  // Returns the handles through which a lock was set that was held when its session ended.
+  // Returns the handles through which a lock was set that was held when its session ended, unless a
+  // later session has reclaimed it. Until that is decided, the lock is suspended.
   [[nodiscard]] virtual const absl::btree_set<uint64_t>& get_lost_lock_handles() const = 0;
   [[nodiscard]] bool has_lost_lock(uint64_t file_handle) const {
     return get_lost_lock_handles().contains(file_handle);
   }
+  // Fails with kLockSuspended or EIO if the handle is one of those.
+  [[nodiscard]] virtual Result<void> check_handle_locks(uint64_t file_handle) const = 0;
   // Returns a lock of another owner on this client that conflicts with `lock`.
   [[nodiscard]] virtual std::optional<FileLock> find_local_conflict(const FileLock& lock) const = 0;
   // Whether this client has recently used locks on `target`.

@@ -30,7 +30,7 @@ void HomeShardMover::move_if_idle() {
   const Sequence sequence = session_.pipeline.get_accepted_sequence();
   if (std::exchange(last_seen_sequence_, sequence) == sequence &&
       session_.pipeline.get_committed_sequence() == sequence && session_.lease.is_valid() &&
-      session_.locks.list_file_handles().empty() && handlers_.is_unused()) {
+      session_.locks.list_held_locks().empty() && handlers_.is_unused()) {
     PROBE("client.home_shard_move");
     ++session_.context.counters.home_shard_move_count;
     timer_.cancel();

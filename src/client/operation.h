@@ -22,6 +22,8 @@ namespace epochfs::client {
 // The error of a call that must wait. Such a call has changed nothing, unless it is pending; see
 // Operation::get_pending_mutation.
 inline constexpr std::errc kWouldBlock = std::errc::operation_would_block;
+// The error of a check that met a suspended lock; see Operation::wait_for_lock_reclaim.
+inline constexpr std::errc kLockSuspended = std::errc::connection_already_in_progress;
 
 // Limit on the data of one read or write.
 inline constexpr uint64_t kMaxTransferBytes = 8 * kMiB;
@@ -238,6 +240,11 @@ class Operation {
   // Tests or sets an advisory lock, whose mode is not NONE. Returns a lock that conflicts with it,
   // on any client. See Client::unlock_range.
   virtual Result<std::optional<FileLock>> lock_range(const FileLock& lock, LockAction action) = 0;
+  // Makes the operation wait until the suspended locks are reclaimed or lost, and returns the error
+  // of this attempt. A replayed mutation cannot wait.
+  virtual tl::unexpected<Error> wait_for_lock_reclaim() {
+    return make_error(std::errc::io_error, "a lock is suspended");
+  }
 
   // Succeeds once every mutation before the operation's first such call is saved: synced on a
   // majority of edges, or committed. Fails with EIO while discarded epochs are unacknowledged.

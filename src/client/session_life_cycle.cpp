@@ -156,6 +156,8 @@ void SessionLifeCycle::start_session(OpenedSession opened) {
   session_ = std::make_unique<Session>(make_environment(), std::move(opened));
   session_start_time_ = runtime_.get_time();
   gate_.session = session_.get();
+  may_reclaim_locks_ = has_format_version(cluster_map_, kLockReclaimFormatVersion);
+  lock_reclaimer_.start_reclaim(*session_);
   if (!options_.home_shard_id) {
     mover_.emplace(*session_, count_open_shards(cluster_map_), make_mover_handlers());
   }
@@ -220,6 +222,7 @@ void SessionLifeCycle::close_session(std::string reason) {
     return;
   }
   end_reason_ = std::move(reason);
+  may_reclaim_locks_ = false;
   session_->lease.invalidate_lease();
   send_close_request();
 }
@@ -288,6 +291,7 @@ void SessionLifeCycle::handle_history_loss(const std::string& reason) {
     return;
   }
   PROBE("client.history_lost");
+  may_reclaim_locks_ = false;
   history_loss_ = reason + ". Unmount the file system and mount it again";
   spdlog::error("every call fails from now on: {}", *history_loss_);
   gate_.call_error = {std::errc::io_error, *history_loss_};
@@ -310,7 +314,10 @@ void SessionLifeCycle::release_session(Sequence committed_sequence) {
   session_->acquirer.get_working_set().store_records();
   session_->blocks.end_session(committed_sequence);
   verifier_.end_session(*session_->link, cluster_map_);
-  record_lost_locks();
+  lock_reclaimer_.suspend_locks(*session_);
+  if (!may_reclaim_locks_ && !gate_.is_shutting_down) {
+    lock_reclaimer_.abandon_locks();
+  }
   counters_.ended_sent_bytes += session_->link->get_sent_bytes();
   counters_.ended_received_bytes += session_->link->get_received_bytes();
   session_lifetime_.cancel_callbacks();
@@ -337,6 +344,7 @@ void SessionLifeCycle::release_session(Sequence committed_sequence) {
 
 void SessionLifeCycle::record_discarded_epochs(Sequence committed_sequence) {
   PROBE("client.epochs_discarded");
+  may_reclaim_locks_ = false;
   const Backlog& backlog = session_->pipeline.get_backlog();
   const auto first_epoch = backlog.find_epoch_after(committed_sequence);
   const proto::ChangeSet lost = fold_epochs(first_epoch, backlog.get_epochs().end());
@@ -373,16 +381,8 @@ void SessionLifeCycle::report_lost_pages(InodeId inode_id, const std::optional<E
     spdlog::error("discarded the stores to a shared mapping of inode_id={}: {}", inode_id, reason);
     discarded_->paths.push_back(path);
   }
-}
-
-void SessionLifeCycle::record_lost_locks() {
-  const std::vector<uint64_t> file_handles = session_->locks.list_file_handles();
-  if (!file_handles.empty() && !gate_.is_shutting_down) {
-    PROBE("client.locks_lost");
-    spdlog::error("lost {} file locks at the end of session_id={}", file_handles.size(),
-                  session_->context.session_id);
-  }
-  lost_lock_handles_.insert(file_handles.begin(), file_handles.end());
+  may_reclaim_locks_ = false;
+  lock_reclaimer_.abandon_locks();  // The start of the next session retries the operations.
 }
 
 void SessionLifeCycle::invalidate_upper_cache(Task on_done) {

@@ -14,6 +14,7 @@
 #include "client/home_shard_mover.h"
 #include "client/link/history_verifier.h"
 #include "client/link/session_watcher.h"
+#include "client/locks/lock_reclaimer.h"
 #include "client/open_file_leaser.h"
 #include "client/operation/operation_queue.h"
 #include "client/session.h"
@@ -40,10 +41,8 @@ class SessionLifeCycle {
   void report_lost_pages(InodeId inode_id, const std::optional<Error>& error);
   [[nodiscard]] uint64_t get_discard_count() const { return discard_count_; }
   std::optional<DiscardedEpochs> acknowledge_discarded_epochs();
-  [[nodiscard]] const absl::btree_set<uint64_t>& get_lost_lock_handles() const {
-    return lost_lock_handles_;
-  }
-  void forget_lost_lock(uint64_t file_handle) { lost_lock_handles_.erase(file_handle); }
+  [[nodiscard]] LockReclaimer& get_lock_reclaimer() { return lock_reclaimer_; }
+  [[nodiscard]] const LockReclaimer& get_lock_reclaimer() const { return lock_reclaimer_; }
 
   void shut_down(std::function<void(Result<void>)> on_done);
 
@@ -63,7 +62,6 @@ class SessionLifeCycle {
   // Destroys the session, and opens another one unless the client has stopped.
   void release_session(Sequence committed_sequence);
   void record_discarded_epochs(Sequence committed_sequence);
-  void record_lost_locks();
   void invalidate_upper_cache(Task on_done);
   void finish_shutdown();
 
@@ -94,7 +92,9 @@ class SessionLifeCycle {
   std::optional<absl::btree_set<InodeId>> discarded_access_ids_;  // For `on_access_discarded`.
   std::atomic<uint64_t> discard_count_ = 0;
   uint64_t store_discard_count_ = 0;
-  absl::btree_set<uint64_t> lost_lock_handles_;
+  LockReclaimer lock_reclaimer_{runtime_, operations_};
+  // The servers have supported that throughout the session, and none of its work was discarded.
+  bool may_reclaim_locks_ = false;
   std::function<void(Result<void>)> on_shut_down_;
   Lifetime session_lifetime_;
   Lifetime lifetime_;

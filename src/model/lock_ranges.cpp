@@ -55,6 +55,26 @@ void LockRanges::limit_to_ranges(const LockRanges& limits) {
   });
 }
 
+bool LockRanges::remove_conflicts(const LockRanges& other) {
+  bool is_changed = false;
+  for (const proto::LockRange& range : other.encode_ranges()) {
+    const proto::LockMode limit =
+        range.mode() == proto::LOCK_MODE_SHARED ? proto::LOCK_MODE_SHARED : proto::LOCK_MODE_NONE;
+    modes_.update_runs(get_keys(decode_lock_range(range)),
+                       [&](const KeyRange&, proto::LockMode& mode) {
+                         is_changed = is_changed || mode > limit;
+                         mode = std::min(mode, limit);
+                       });
+  }
+  return is_changed;
+}
+
+bool LockRanges::covers_ranges(const Encoded& ranges) const {
+  return std::ranges::all_of(ranges, [this](const proto::LockRange& range) {
+    return covers_range(decode_lock_range(range));
+  });
+}
+
 bool LockRanges::covers_range(const LockRange& range) const {
   bool is_covered = true;
   modes_.visit_runs(get_keys(range), [&](const KeyRange&, proto::LockMode mode) {

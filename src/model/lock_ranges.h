@@ -16,6 +16,9 @@ inline constexpr uint64_t kMaxLockOffset = uint64_t{1} << 63U;
 // Limits on one LockRequest.
 inline constexpr int kMaxRetainedLockRangeCount = 16384;
 inline constexpr int kMaxLockClaimCount = 1024;
+inline constexpr int kMaxPreviousSessionCount = 64;
+// From this format version on, every leader records what a reclaim of locks relies on.
+inline constexpr uint32_t kLockReclaimFormatVersion = 4;
 
 struct LockTarget {
   InodeId inode_id = 0;
@@ -56,8 +59,11 @@ class LockRanges {
   void add_ranges(const Encoded& ranges);
   // Lowers the mode of each byte to at most its mode in `limits`.
   void limit_to_ranges(const LockRanges& limits);
+  // Lowers the mode of each byte until it is compatible with `other`. Returns whether any changed.
+  bool remove_conflicts(const LockRanges& other);
 
   [[nodiscard]] bool covers_range(const LockRange& range) const;
+  [[nodiscard]] bool covers_ranges(const Encoded& ranges) const;
   // Returns the first maximal run of one mode that conflicts with `range`.
   [[nodiscard]] std::optional<LockRange> find_conflict(const LockRange& range) const;
   [[nodiscard]] Encoded encode_ranges() const;

@@ -55,6 +55,8 @@ class Participant {
   virtual void revoke_leases(const proto::RevokeRequest& request) = 0;
   // Frees the session's leases, waiters and grant.
   virtual void end_session(SessionId session_id) = 0;
+  // Frees the records with which another session could reclaim the locks of an ended one.
+  virtual void end_lock_retention(SessionId session_id) = 0;
 
   [[nodiscard]] virtual std::vector<proto::Blocker> list_blockers() const = 0;
   [[nodiscard]] virtual proto::PathReport report_path(const proto::PathQuery& query) const = 0;

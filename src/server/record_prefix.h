@@ -33,6 +33,7 @@ enum class RecordPrefix : char {
   kPreparedChange = 'V',  // Changes to hot objects that are validated but not applied.
   kLockDelegation = 'w',  // Byte ranges for advisory locks, by file and session.
   kLockCreator = 'y',     // The sessions that received fresh inode ids.
+  kLockRetention = 'X',   // Ended sessions whose locks may be reclaimed.
 
   kHistory = 'H',      // The terms in which the shard has served.
   kPeerHistory = 'P',  // The latest state of each other shard that a session has used.
@@ -83,6 +84,7 @@ constexpr bool is_record_prefix(char byte) {
     case RecordPrefix::kPreparedChange:
     case RecordPrefix::kLockDelegation:
     case RecordPrefix::kLockCreator:
+    case RecordPrefix::kLockRetention:
     case RecordPrefix::kHistory:
     case RecordPrefix::kPeerHistory:
       return true;

@@ -17,4 +17,14 @@ inline FileLock make_lock(InodeId inode_id, uint64_t owner_id, const LockRange& 
       .target = {inode_id, family}, .range = range, .owner_id = owner_id, .file_handle = owner_id};
 }
 
+inline LockResult run_lock(TestClient& client, const FileLock& lock,
+                           LockAction action = LockAction::kTry) {
+  return client.run_attempt(
+      [=](Operation& operation) { return operation.lock_range(lock, action); });
+}
+
+inline bool try_lock(TestClient& client, const FileLock& lock) {
+  return !run_lock(client, lock).value();
+}
+
 }  // namespace epochfs::client

@@ -15,14 +15,6 @@ std::shared_ptr<std::optional<LockResult>> start_lock(TestClient& client, const 
       [=](Operation& operation) { return operation.lock_range(lock, action); });
 }
 
-LockResult run_lock(TestClient& client, const FileLock& lock,
-                    LockAction action = LockAction::kTry) {
-  return client.run_attempt(
-      [=](Operation& operation) { return operation.lock_range(lock, action); });
-}
-
-bool try_lock(TestClient& client, const FileLock& lock) { return !run_lock(client, lock).value(); }
-
 void remove_locks(TestClient& client, const FileLock& lock) {
   ASSERT_OK(client.get_client().unlock_range(lock));
 }

@@ -21,14 +21,16 @@ CLUSTER_OPTIONS = {"servers": 1, "edges": 0, "rtt": "2ms", "lease": "3s"}
 PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
 
 
-def expire_session(mount, other_mount):
-    (mount / "leased").touch()
+def take_over_locks(mount, other_path):
+    """Pauses `mount` until another mount has locked `other_path`."""
     run_epochfs("flush", mount)
     status = get_mount_status(mount)
     os.kill(status["daemon_pid"], signal.SIGSTOP)
     try:
         wait_until(lambda: is_daemon_stopped(status["daemon_pid"]))
-        (other_mount / "leased").unlink()  # Waits for the expiry.
+        with open(other_path, "r+b") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            fcntl.lockf(file, fcntl.LOCK_EX)
     finally:
         os.kill(status["daemon_pid"], signal.SIGCONT)
     old_ids = (None, 0, status["session"]["session_id"])
@@ -53,7 +55,7 @@ def lose_inherited_lock(mount, other_mount):
         command = [sys.executable, "-c", DESCRIPTOR_SENDER, str(file.fileno())]
         child = subprocess.Popen(command, stdin=child_connection, pass_fds=[file.fileno()])
     with child, connection:
-        expire_session(mount, other_mount)
+        take_over_locks(mount, other_mount / "lock")
         yield connection
 
 
@@ -202,7 +204,7 @@ def test_new_sqlite_connections_work_beside_one_that_has_lost_its_locks(start_cl
         assert [holder.stdout.readline() for _ in range(2)] == [b"[('wal',)]\n", b"[]\n"]
         with open(mount / "db-shm") as file:
             os.fsync(file)
-        expire_session(mount, other_mount)
+        take_over_locks(mount, other_mount / "db")
         for number, directory in enumerate([mount, other_mount, mount]):
             assert run_statement(directory, f"INSERT INTO log VALUES ({number})") == "[]"
         output = holder.communicate(b"INSERT INTO log VALUES (-1)\n", TIMEOUT_SECONDS)[0]

@@ -118,6 +118,7 @@ void FakeShard::revoke_recall(SessionId session_id, uint64_t generation) {
 
 void FakeShard::end_session(SessionId session_id) {
   participant_->end_session(session_id);
+  participant_->end_lock_retention(session_id);
   run_for();
 }
 

@@ -4,6 +4,7 @@
 
 #include "model/lock_ranges.h"
 #include "participant/change_recorder.h"
+#include "server/locks/lock_retention.h"
 
 namespace epochfs::server {
 namespace {
@@ -40,6 +41,16 @@ class LockRecords : public testing::Test {
     return shard.send_request(session_id, request);
   }
 
+  proto::ReclaimOutcome reclaim_file(InodeId inode_id) {
+    proto::ShardRequest request;
+    proto::LockRequest& lock = *request.mutable_lock();
+    *lock.mutable_target() = encode_lock_target({inode_id, proto::LOCK_FAMILY_FLOCK});
+    lock.set_request_number(1);
+    lock.add_previous_session_ids(kHolder);
+    *lock.add_retained() = encode_lock_range({.mode = proto::LOCK_MODE_EXCLUSIVE});
+    return shard.send_request(kClaimant, request)->value().shard().lock().reclaim_outcome();
+  }
+
   FakeShard shard;
   InodeId last_file_id = 0;
 };
@@ -56,11 +67,27 @@ TEST_F(LockRecords, StayInForceUnderTheNextLeader) {
 
 TEST_F(LockRecords, OfAnEndedSessionAreErasedByTheNextLeader) {
   shard.get_participant().end_session(kHolder);
+  shard.get_participant().end_lock_retention(kHolder);
   shard.start_next_term();
   EXPECT_EQ(shard.count_records(RecordPrefix::kLockDelegation), kFileCount);
   shard.run_for();
   EXPECT_EQ(shard.count_records(RecordPrefix::kLockDelegation), 0);
   EXPECT_EQ(shard.count_records(RecordPrefix::kLockCreator), 0);
+}
+
+TEST_F(LockRecords, AreReclaimableOnlyFromTheEndOfTheSessionUntilTheirCollection) {
+  EXPECT_EQ(reclaim_file(last_file_id), proto::RECLAIM_UNDECIDED);
+  shard.get_participant().end_session(kHolder);
+  shard.start_next_term();
+  shard.run_for();
+  EXPECT_EQ(reclaim_file(last_file_id), proto::RECLAIM_GRANTED);
+  shard.run_for(kLockRetentionDuration + std::chrono::seconds(1));
+  shard.start_next_term();
+  shard.run_for();
+  EXPECT_EQ(shard.count_records(RecordPrefix::kLockDelegation), 1);
+  EXPECT_EQ(shard.count_records(RecordPrefix::kLockRetention), 0);
+  EXPECT_EQ(reclaim_file(last_file_id), proto::RECLAIM_GRANTED);
+  EXPECT_EQ(reclaim_file(last_file_id - 1), proto::RECLAIM_REFUSED);
 }
 
 }  // namespace

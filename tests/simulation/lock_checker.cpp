@@ -15,12 +15,9 @@ bool are_conflicting(const client::FileLock& first, const client::FileLock& seco
 
 }  // namespace
 
-bool LockChecker::HeldLock::is_session_usable() const {
-  if (!client->is_running()) {
-    return false;
-  }
-  const client::ClientStatus status = client->get_status();
-  return status.session_id == session_id && status.is_lease_valid;
+bool LockChecker::HeldLock::is_usable() const {
+  return client->is_running() && client->get_status().is_lease_valid &&
+         !client->get_client().has_lost_lock(lock.file_handle);
 }
 
 void LockChecker::record_acquisition(TestClient& client, const client::FileLock& lock) {
@@ -28,7 +25,7 @@ void LockChecker::record_acquisition(TestClient& client, const client::FileLock&
     if (!are_conflicting(held.lock, lock)) {
       continue;
     }
-    if (result_ && held.is_session_usable()) {
+    if (result_ && held.is_usable()) {
       result_ =
           make_violation("lock owner_id={} of {} conflicts with owner_id={} of {}", lock.owner_id,
                          client.get_address(), owner_id, held.client->get_address());
@@ -38,7 +35,8 @@ void LockChecker::record_acquisition(TestClient& client, const client::FileLock&
       held.is_taken_over = true;
     }
   }
-  held_locks_[lock.owner_id] = {&client, client.get_status().session_id, lock};
+  held_locks_[lock.owner_id] = {&client, client.get_status().session_id,
+                                client.get_client().get_discard_count(), lock};
 }
 
 void LockChecker::record_error(const client::FileLock& lock, const Error& error) {
@@ -53,15 +51,22 @@ void LockChecker::record_release(uint64_t owner_id) {
     return;
   }
   const HeldLock& held = node.mapped();
+  const client::Client& client = held.client->get_client();
   const bool has_session_ended = held.client->get_status().session_id != held.session_id;
-  const bool is_reported_lost = held.client->get_client().has_lost_lock(owner_id);
-  const bool is_usable = held.is_session_usable();
-  if (result_ && ((is_usable && (held.is_taken_over || is_reported_lost)) ||
-                  (has_session_ended && !is_reported_lost))) {
+  const bool is_reported_lost = client.has_lost_lock(owner_id);
+  const bool has_discarded_epochs = client.get_discard_count() != held.discard_count;
+  const bool is_reclaimed = has_session_ended && !is_reported_lost;
+  if (is_reclaimed) {
+    PROBE("simulation.lock_reclaimed");
+  }
+  const bool is_wrongly_held =
+      (is_reclaimed || held.is_usable()) && (held.is_taken_over || has_discarded_epochs);
+  if (result_ && (is_wrongly_held || (is_reported_lost && !has_session_ended))) {
     result_ = make_violation(
-        "lock owner_id={} of {}: is_taken_over={} has_session_ended={} is_reported_lost={}",
-        owner_id, held.client->get_address(), held.is_taken_over, has_session_ended,
-        is_reported_lost);
+        "lock owner_id={} of {}: is_taken_over={} has_discarded_epochs={} has_session_ended={} "
+        "is_reported_lost={}",
+        owner_id, held.client->get_address(), held.is_taken_over, has_discarded_epochs,
+        has_session_ended, is_reported_lost);
   }
 }
 

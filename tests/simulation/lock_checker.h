@@ -9,6 +9,7 @@ namespace epochfs {
 
 // Checks that advisory locks exclude each other across all clients. A lock may be taken over only
 // from a session that its client can no longer use, and that client must then report the loss.
+// It must also after a discard of epochs. Any other lock may outlast its session.
 // Each lock has an owner id and a file handle of its own, which are equal.
 class LockChecker {
  public:
@@ -25,10 +26,11 @@ class LockChecker {
   struct HeldLock {
     TestClient* client = nullptr;
     SessionId session_id = 0;
+    uint64_t discard_count = 0;
     client::FileLock lock;
     bool is_taken_over = false;
 
-    [[nodiscard]] bool is_session_usable() const;
+    [[nodiscard]] bool is_usable() const;
   };
 
   std::map<uint64_t, HeldLock> held_locks_;  // By owner id.

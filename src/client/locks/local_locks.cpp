@@ -53,6 +53,10 @@ bool LocalLocks::remove_file_handle(uint64_t file_handle) {
                        [&](const FileLock& lock) { return lock.file_handle == file_handle; }) != 0;
 }
 
+void LocalLocks::remove_provisional_locks() {
+  std::erase_if(locks_, [](const FileLock& lock) { return lock.is_provisional; });
+}
+
 std::optional<FileLock> LocalLocks::find_conflict(const FileLock& lock) const {
   std::optional<FileLock> conflict;
   for (const FileLock& held : locks_) {

@@ -20,6 +20,7 @@ class LocalLocks {
   Result<bool> assign_lock(const FileLock& lock);
   // Returns whether there was a lock to remove.
   bool remove_file_handle(uint64_t file_handle);
+  void remove_provisional_locks();
 
   // Returns the conflicting lock of another owner with the lowest offset.
   [[nodiscard]] std::optional<FileLock> find_conflict(const FileLock& lock) const;

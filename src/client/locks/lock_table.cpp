@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <utility>
 
 #include "base/probe.h"
@@ -17,6 +18,7 @@ static_assert(4 * LocalLocks::kMaxLockCount <= kMaxRetainedLockRangeCount);
 // Each request lists all ranges of its file, so further changes wait and then share one request.
 // The shard leaves only the latest request unanswered.
 constexpr size_t kMaxUnansweredRequestCount = 8;
+constexpr Duration kReclaimRetryInterval = std::chrono::milliseconds(200);
 
 void remove_finished_claims(std::vector<std::weak_ptr<LockClaim>>& claims) {
   std::erase_if(claims, [](const std::weak_ptr<LockClaim>& element) {
@@ -135,19 +137,64 @@ std::optional<FileLock> LockTable::find_local_conflict(const FileLock& lock) con
              : file->second.locks.find_conflict(lock);
 }
 
-std::vector<uint64_t> LockTable::list_file_handles() const {
-  std::vector<uint64_t> file_handles;
+SuspendedLockMap LockTable::list_held_locks() const {
+  SuspendedLockMap held_locks;
   for (const auto& [target, file] : files_) {
-    if (target.family == proto::LOCK_FAMILY_EXECUTION) {
-      continue;
-    }
-    for (const FileLock& lock : file.locks.get_locks()) {
-      if (!lock.is_provisional) {
-        file_handles.push_back(lock.file_handle);
+    SuspendedLocks held{file.locks, file.previous_session_ids};
+    held.locks.remove_provisional_locks();
+    if (target.family != proto::LOCK_FAMILY_EXECUTION && !held.locks.get_locks().empty()) {
+      if (std::cmp_less(held.session_ids.size(), kMaxPreviousSessionCount)) {
+        held.session_ids.push_back(context_.session_id);
       }
+      held_locks.emplace(target, std::move(held));
     }
   }
-  return file_handles;
+  return held_locks;
+}
+
+void LockTable::add_suspended_locks(const LockTarget& target, const SuspendedLocks& suspended) {
+  File& file = files_[target];
+  file.locks = suspended.locks;
+  file.previous_session_ids = suspended.session_ids;
+}
+
+void LockTable::request_reclaim(const LockTarget& target, std::function<void(bool)> on_outcome) {
+  File& file = files_.at(target);
+  file.on_reclaim_outcome = std::move(on_outcome);
+  return_unused_ranges(target, file);
+}
+
+// Later requests ask for no more than earlier ones, so the first outcome is valid for all.
+void LockTable::receive_reclaim_reply(const LockTarget& target, File& file,
+                                      const Result<proto::ShardReply>& reply) {
+  // EIO means that this session is ending too. The next one then repeats the reclaim.
+  if (reply ? reply->lock().reclaim_outcome() == proto::RECLAIM_UNDECIDED
+            : reply.error().code == std::errc::io_error) {
+    context_.runtime.start_timer(kReclaimRetryInterval, lifetime_.guard_callback([this, target] {
+      if (is_suspended(target)) {
+        schedule_request(target);
+      }
+    }));
+    return;
+  }
+  std::exchange(file.on_reclaim_outcome,
+                nullptr)(reply && reply->lock().reclaim_outcome() == proto::RECLAIM_GRANTED);
+}
+
+void LockTable::end_suspension(const LockTarget& target, bool is_lost) {
+  File& file = files_.at(target);
+  file.previous_session_ids.clear();
+  if (is_lost) {
+    file.locks = {};
+  }
+  if (file.locks.get_locks().empty()) {
+    return_unused_ranges(target, file);
+  }
+}
+
+bool LockTable::is_suspended(const LockTarget& target) const {
+  const auto file = files_.find(target);
+  return file != files_.end() && !file->second.previous_session_ids.empty();
 }
 
 std::set<uint64_t> LockTable::list_fcntl_owner_ids() const {
@@ -339,6 +386,8 @@ void LockTable::send_request(const LockTarget& target, File& file) {
   body.set_request_number(file.request_number);
   body.set_recall_generation(file.recall_generation);
   *body.mutable_retained() = file.delegation.encode_ranges();
+  body.mutable_previous_session_ids()->Assign(file.previous_session_ids.begin(),
+                                              file.previous_session_ids.end());
   remove_finished_claims(file.claims);
   for (size_t index = 0; index < std::min<size_t>(file.claims.size(), kMaxLockClaimCount);
        ++index) {
@@ -372,6 +421,9 @@ void LockTable::receive_reply(const LockTarget& target, uint64_t request_number,
   }
   File& file = element->second;
   std::erase(file.unanswered_request_numbers, request_number);
+  if (file.on_reclaim_outcome) {
+    receive_reclaim_reply(target, file, reply);
+  }
   if (changed_targets_.contains(target)) {
     schedule_request(target);
   }
@@ -435,7 +487,7 @@ void LockTable::release_if_unused(const LockTarget& target) {
   File& file = element->second;
   remove_finished_claims(file.claims);
   if (references_.contains(target.inode_id) || !file.locks.get_locks().empty() ||
-      !file.claims.empty() || changed_targets_.contains(target)) {
+      !file.claims.empty() || changed_targets_.contains(target) || is_suspended(target)) {
     return;
   }
   if (file.request_number == 0 || (file.delegation.is_empty() && !file.is_request_pending)) {

@@ -30,6 +30,14 @@ struct LockClaim {
   WaitQueue waiters;
 };
 
+// The locks that were held on one target when a session ended.
+struct SuspendedLocks {
+  LocalLocks locks;
+  // The session that held them, and the later ones that ended during their reclaim.
+  std::vector<SessionId> session_ids;
+};
+using SuspendedLockMap = std::map<LockTarget, SuspendedLocks>;
+
 // The advisory locks of one session, and the delegations that cover them; see proto/lock.proto.
 class LockTable {
  public:
@@ -47,13 +55,21 @@ class LockTable {
   void release_object(InodeId inode_id);
   void receive_recall(const proto::LockRecall& recall);
 
+  // The steps of LockReclaimer. `target` must be new to the table. Until end_suspension, its locks
+  // may be removed, but lock_range must not be called for it.
+  void add_suspended_locks(const LockTarget& target, const SuspendedLocks& suspended);
+  // `on_outcome` runs in a later task, unless the session ends, and must not call this table.
+  void request_reclaim(const LockTarget& target, std::function<void(bool is_reclaimed)> on_outcome);
+  void end_suspension(const LockTarget& target, bool is_lost);
+  [[nodiscard]] bool is_suspended(const LockTarget& target) const;
+
   [[nodiscard]] bool has_target(const LockTarget& target) const { return files_.contains(target); }
   // Returns the queue in which an operation waits after lock_range has failed with kWouldBlock.
   [[nodiscard]] WaitQueue& get_wait_queue(const FileLock& lock, LockClaim* claim,
                                           TimePoint start_time);
   [[nodiscard]] std::optional<FileLock> find_local_conflict(const FileLock& lock) const;
-  // Returns the handle of each flock and fcntl lock that is not provisional.
-  [[nodiscard]] std::vector<uint64_t> list_file_handles() const;
+  // Returns the flock and fcntl locks that are not provisional.
+  [[nodiscard]] SuspendedLockMap list_held_locks() const;
   [[nodiscard]] std::set<uint64_t> list_fcntl_owner_ids() const;
   [[nodiscard]] std::set<uint64_t> list_conflicting_owner_ids(const LockTarget& target,
                                                               const LockRange& range) const;
@@ -77,7 +93,9 @@ class LockTable {
     std::vector<uint64_t> unanswered_request_numbers;
     // The latest blocking claim of each range. Further calls for that range are local waiters.
     std::map<LockRange, const LockClaim*> blocking_claims;
-    std::list<LocalWaiter> local_waiters;  // Oldest first.
+    std::list<LocalWaiter> local_waiters;          // Oldest first.
+    std::vector<SessionId> previous_session_ids;   // Not empty while `locks` are suspended.
+    std::function<void(bool)> on_reclaim_outcome;  // Set while the shard has not decided.
   };
 
   void answer_recall(const LockTarget& target, uint64_t generation);
@@ -101,6 +119,8 @@ class LockTable {
   void send_request(const LockTarget& target, File& file);
   void receive_reply(const LockTarget& target, uint64_t request_number, int claim_count,
                      const Result<proto::ShardReply>& reply);
+  void receive_reclaim_reply(const LockTarget& target, File& file,
+                             const Result<proto::ShardReply>& reply);
   void release_if_unused(const LockTarget& target);
 
   SessionContext& context_;

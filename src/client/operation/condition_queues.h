@@ -16,6 +16,7 @@ struct ConditionQueues {
   bool wake_resource_waiter(const Session& session);
 
   WaitQueue session_lease;  // For a session with a valid lease.
+  WaitQueue lock_reclaim;   // Its end retries all operations.
   WaitQueue memory;
   WaitQueue prefetch_budget;
   std::map<Sequence, WaitQueue> saves;

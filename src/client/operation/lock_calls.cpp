@@ -5,6 +5,9 @@ namespace epochfs::client {
 Result<std::optional<FileLock>> OperationAttempt::lock_range(const FileLock& lock,
                                                              LockAction action) {
   RETURN_IF_ERROR(begin_read());
+  if (session_->locks.is_suspended(lock.target)) {
+    return wait_for_lock_reclaim();
+  }
   if (!session_->locks.has_target(lock.target)) {
     // The shard may require a lease on the file. A reference keeps this one.
     RETURN_IF_ERROR(get_access(lock.target.inode_id));
@@ -33,6 +36,11 @@ Result<std::optional<FileLock>> OperationAttempt::lock_range(const FileLock& loc
     wait_queues_.push_back(&call.wait->waiters);
   }
   return wait_in_queue(session_->locks.get_wait_queue(lock, call.claim.get(), call.start_time));
+}
+
+tl::unexpected<Error> OperationAttempt::wait_for_lock_reclaim() {
+  return gate_.call_error ? tl::unexpected(*gate_.call_error)
+                          : wait_in_queue(conditions_.lock_reclaim);
 }
 
 }  // namespace epochfs::client

@@ -87,6 +87,7 @@ class OperationAttempt final : public Operation {
   Result<void> allocate_range(InodeId inode_id, uint64_t offset, uint64_t size_bytes,
                               const AllocationOptions& options) override;
   Result<std::optional<FileLock>> lock_range(const FileLock& lock, LockAction action) override;
+  tl::unexpected<Error> wait_for_lock_reclaim() override;
   Result<void> update_watchers(std::span<const InodeId> inode_ids) override;
   Result<void> save_mutations() override;
   Result<void> flush_mutations() override;

@@ -197,9 +197,7 @@ Result<OpenFile*> FuseAdapter::find_open_file(uint64_t file_handle) {
     return make_error(std::errc::io_error, "epochs were discarded since file_handle={} was opened",
                       file_handle);
   }
-  if (client_->has_lost_lock(file_handle)) {
-    return make_error(std::errc::io_error, "a lock of file_handle={} was lost", file_handle);
-  }
+  RETURN_IF_ERROR(client_->check_handle_locks(file_handle));
   return &file->second;
 }
 

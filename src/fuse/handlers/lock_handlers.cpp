@@ -174,7 +174,8 @@ void handle_flock(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info, 
            {.target = {inode_id, proto::LOCK_FAMILY_FLOCK},
             .range = {.mode = get_lock_mode((flags & LOCK_SH) != 0, (flags & LOCK_EX) != 0)},
             .owner_id = info->lock_owner,
-            .file_handle = info->fh},
+            .file_handle = info->fh,
+            .process_id = FuseChannel::get_locking_process_id()},
            (flags & LOCK_NB) == 0);
 }
 

@@ -35,6 +35,14 @@ Result<void> ProcessChecks::isolate_lost_mappings(FuseRequest& open, client::Ope
       !has_only_lost_handles(inode_id)) {
     return {};
   }
+  for (const FileUse use : {FileUse::kRead, FileUse::kWrite}) {
+    for (const uint64_t file_handle : handles_.list_handles(inode_id, use)) {
+      if (Result<void> result = client_.check_handle_locks(file_handle);
+          !result && result.error().code == client::kLockSuspended) {
+        return result;
+      }
+    }
+  }
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
   if (access->parent_ids_size() != 1) {
     return {};

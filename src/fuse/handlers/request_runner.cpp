@@ -98,7 +98,10 @@ void RequestRunner::run_attempt(const FuseRequestPointer& request, client::Opera
     return;
   }
   request->is_replayed = operation.get_pending_mutation() != nullptr;
-  const Result<void> result = request->body(*request, operation);
+  Result<void> result = request->body(*request, operation);
+  if (!result && result.error().code == client::kLockSuspended) {
+    result = operation.wait_for_lock_reclaim();
+  }
   request->is_applied |= operation.get_pending_mutation() != nullptr;
   if (result) {
     finish_request(request);

@@ -36,8 +36,7 @@ Result<void> LostLockCheck::check_threads(const client::Client& client, const Ha
       if (is_holder) {
         PROBE("fuse.mutation_after_lost_lock");
         has_failed_ = true;
-        return make_error(std::errc::io_error, "thread_id={} has lost its lock on inode_id={}",
-                          thread_id, handle->inode_id);
+        return client.check_handle_locks(file_handle);
       }
       passed_checks_.emplace(thread_id, file_handle);
     }

@@ -22,11 +22,12 @@ class LostLockCheck {
  public:
   explicit LostLockCheck(dev_t device_number) : required_scan_{.device_number = device_number} {}
 
-  // Fails with EIO if one of the threads may still rely on a lost lock. A lock does not say which
-  // files it protects, so such a thread may change none. That applies to each process that has a
-  // descriptor with the lock's handle, and to its descendants. With `may_postpone`, it fails with
-  // kPostponed instead of scanning a large process. The caller then runs get_required_scan on
-  // another thread, passes the result to record_scan, and repeats the check.
+  // Fails like Client::check_handle_locks if one of the threads may still rely on a lost lock. A
+  // lock does not say which files it protects, so such a thread may change none. That applies to
+  // each process that has a descriptor with the lock's handle, and to its descendants. With
+  // `may_postpone`, it fails with kPostponed instead of scanning a large process. The caller then
+  // runs get_required_scan on another thread, passes the result to record_scan, and repeats the
+  // check.
   [[nodiscard]] Result<void> check_threads(const client::Client& client, const HandleTable& handles,
                                            std::span<const pid_t> thread_ids, bool may_postpone);
   [[nodiscard]] const DescriptorScan& get_required_scan() const { return required_scan_; }

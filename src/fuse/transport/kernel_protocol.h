@@ -67,6 +67,8 @@ class DispatchScope {
 
   // Whether the request of this thread's scope has a flag that asks to clear set-id bits.
   [[nodiscard]] static bool has_clear_set_id_flag();
+  // That request must be a SETLK or SETLKW.
+  [[nodiscard]] static uint32_t get_locking_process_id();
   // The write function of every session. It never reports an error, because a failed reply or
   // notification means only that the kernel no longer has the request or inode.
   static ssize_t write_message(int descriptor, iovec* parts, int part_count, void* context);

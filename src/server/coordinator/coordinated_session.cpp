@@ -190,6 +190,7 @@ void CoordinatedSession::expire_session() {
   spdlog::info("session_id={} of client={:?} expired at committed_sequence={}",
                session_.get_session_id(), session_.record.client_name(),
                session_.get_committed_sequence());
+  session_.record.set_has_expired(true);
   deactivate_session();
 }
 

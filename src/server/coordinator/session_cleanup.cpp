@@ -20,6 +20,7 @@ void SessionCleanup::end_session_on_drained_shards() {
     }
     proto::PeerRequest request;
     request.mutable_end_session()->set_session_id(session_.get_session_id());
+    request.mutable_end_session()->set_has_expired(session_.record.has_expired());
     call = session_.leader.call_shard(shard_id, std::move(request),
                                       [this, shard_id = shard_id](const proto::PeerReply&) {
                                         remaining_shards_.erase(shard_id);

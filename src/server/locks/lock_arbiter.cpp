@@ -9,8 +9,10 @@
 
 #include "base/probe.h"
 #include "base/serialization.h"
+#include "server/locks/lock_retention.h"
 #include "server/message_record.h"
 #include "server/participant/request_form.h"
+#include "server/participant/session_progress.h"
 
 namespace epochfs::server {
 namespace {
@@ -34,17 +36,36 @@ void reply_without_outcomes(const PeerResponder& responder) {
 }
 
 void LockArbiter::load_delegation(const proto::LockDelegationRecord& record) {
+  LockRanges delegation;
+  delegation.add_ranges(record.is_expired() ? record.reclaimable_ranges() : record.ranges());
+  if (record.is_expired() || is_retained(record.session_id())) {
+    expired_.load_delegation(record.session_id(), std::move(delegation));
+    return;
+  }
   Session& session = sessions_[record.session_id()];
   session.request_number = record.request_number();
-  session.delegation.add_ranges(record.ranges());
+  session.delegation = std::move(delegation);
 }
 
 void LockArbiter::delegate_to_creator(SessionId session_id) {
-  sessions_[session_id].delegation.add_range(kWholeFileExclusive);
+  proto::LockDelegationRecord record;
+  record.set_session_id(session_id);
+  *record.add_ranges() = encode_lock_range(kWholeFileExclusive);
+  load_delegation(record);
+}
+
+bool LockArbiter::is_retained(SessionId session_id) const {
+  return target_.family != proto::LOCK_FAMILY_EXECUTION &&
+         has_retained_locks(context_.shard.get_records(), session_id);
 }
 
 void LockArbiter::handle_request(SessionId session_id, const proto::LockRequest& request,
                                  const Result<void>& permission, PeerResponder responder) {
+  if (expired_.has_session(session_id)) {
+    PROBE("locks.request_after_expiry");
+    reply_without_outcomes(responder);
+    return;
+  }
   Session& session = sessions_[session_id];
   if (request.request_number() < session.request_number) {
     PROBE("locks.stale_request");
@@ -63,6 +84,12 @@ void LockArbiter::handle_request(SessionId session_id, const proto::LockRequest&
     session.confirmed_generation = 0;
     replace_claims(session_id, {});
     responder(make_shard_request_failure(permission.error()));
+  } else if (!request.previous_session_ids().empty()) {
+    replace_claims(session_id, {});
+    proto::PeerReply reply;
+    reply.mutable_shard()->mutable_lock()->set_reclaim_outcome(
+        reclaim_delegation(session_id, request));
+    responder(std::move(reply));
   } else {
     replace_claims(session_id, request.claims());
     if (request.claims().empty()) {
@@ -75,11 +102,44 @@ void LockArbiter::handle_request(SessionId session_id, const proto::LockRequest&
 }
 
 void LockArbiter::remove_session(SessionId session_id) {
-  if (sessions_.erase(session_id) != 0) {
-    persist_delegation(session_id, {});
-    replace_claims(session_id, {});
-    process_claims();
+  const auto element = sessions_.find(session_id);
+  if (element == sessions_.end()) {
+    return;
   }
+  if (LockRanges& delegation = element->second.delegation;
+      delegation.is_empty() || target_.family == proto::LOCK_FAMILY_EXECUTION) {
+    persist_delegation(session_id, {});
+  } else {
+    expired_.add_delegation(session_id, std::move(delegation));
+  }
+  sessions_.erase(element);
+  replace_claims(session_id, {});
+  process_claims();
+}
+
+proto::ReclaimOutcome LockArbiter::reclaim_delegation(SessionId session_id,
+                                                      const proto::LockRequest& request) {
+  Session& session = sessions_.at(session_id);
+  if (session.delegation.covers_ranges(request.retained())) {
+    return proto::RECLAIM_GRANTED;  // By an earlier request.
+  }
+  proto::ReclaimOutcome outcome = proto::RECLAIM_REFUSED;
+  for (const SessionId previous_id : request.previous_session_ids()) {
+    if (is_retained(previous_id)) {
+      if (expired_.covers_ranges(previous_id, request.retained())) {
+        PROBE("locks.delegation_reclaimed");
+        session.delegation.add_ranges(request.retained());
+        persist_delegation(session_id, session);
+        expired_.remove_conflicts(session.delegation);
+        return proto::RECLAIM_GRANTED;
+      }
+    } else if ((sessions_.contains(previous_id) || expired_.has_session(previous_id)) &&
+               !read_session_progress(context_.shard.get_records(), previous_id).is_ended) {
+      PROBE("locks.reclaim_precedes_session_end");
+      outcome = proto::RECLAIM_UNDECIDED;
+    }
+  }
+  return outcome;
 }
 
 void LockArbiter::shrink_delegation(SessionId session_id, const proto::LockRequest& request) {
@@ -137,6 +197,7 @@ void LockArbiter::process_claims() {
     proto::LockReply& body = *reply.mutable_shard()->mutable_lock();
     if (!std::ranges::all_of(body.outcomes(), &proto::LockClaimOutcome::has_conflict)) {
       persist_delegation(session_id, session);
+      expired_.remove_conflicts(session.delegation);
       body.set_has_other_claimants(has_other_claimant(session_id));
       *body.mutable_delegation() = session.delegation.encode_ranges();
     }
@@ -197,6 +258,7 @@ bool LockArbiter::is_behind_suspended_claim(const Claim& claim) const {
 // A grant extends to the whole file if it can, so that later locks are local. A shared claim that
 // needed a recall gets no exclusive delegation, or readers would keep recalling each other. Nor
 // does the execution of a file, which would make the next mount that executes it wait for this one.
+// An exclusive delegation would also prevent the reclaim of an expired session's shared locks.
 void LockArbiter::grant_claim(const Claim& claim) {
   Session& session = sessions_.at(claim.session_id);
   session.delegation.add_range(claim.range);
@@ -205,7 +267,8 @@ void LockArbiter::grant_claim(const Claim& claim) {
   if (has_other_claimant(claim.session_id)) {
     return;
   }
-  const bool expects_one_user = !claim.has_waited && target_.family != proto::LOCK_FAMILY_EXECUTION;
+  const bool expects_one_user =
+      !claim.has_waited && !expired_.has_ranges() && target_.family != proto::LOCK_FAMILY_EXECUTION;
   if ((claim.range.mode == proto::LOCK_MODE_EXCLUSIVE || expects_one_user) &&
       !has_other_holder(claim.session_id, kWholeFileExclusive)) {
     session.delegation.add_range(kWholeFileExclusive);
@@ -291,9 +354,7 @@ void LockArbiter::send_recall(SessionId session_id, Recall& recall) {
 
 void LockArbiter::persist_delegation(SessionId session_id, const Session& session) {
   storage::RecordStore& records = context_.shard.get_records();
-  const std::string key =
-      encode_record_key(RecordPrefix::kLockDelegation,
-                        {target_.inode_id, static_cast<uint64_t>(target_.family), session_id});
+  const std::string key = encode_delegation_key(target_, session_id);
   if (session.delegation.is_empty()) {
     records.erase_record(key);
     return;

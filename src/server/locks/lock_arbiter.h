@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "model/lock_ranges.h"
 #include "runtime/timer.h"
+#include "server/locks/expired_delegations.h"
 #include "server/shard_context.h"
 
 namespace epochfs::server {
@@ -40,6 +41,7 @@ class LockArbiter {
   // `request` must be well-formed. If `permission` is an error, it is the reply to the claims.
   void handle_request(SessionId session_id, const proto::LockRequest& request,
                       const Result<void>& permission, PeerResponder responder);
+  // For a session that has expired or ended.
   void remove_session(SessionId session_id);
   void forward_probe(SessionId session_id, const proto::DeadlockProbe& probe);
 
@@ -73,6 +75,9 @@ class LockArbiter {
     bool has_waited = false;
   };
 
+  // Whether the records show that the session has ended, and that its locks may be reclaimed.
+  [[nodiscard]] bool is_retained(SessionId session_id) const;
+  proto::ReclaimOutcome reclaim_delegation(SessionId session_id, const proto::LockRequest& request);
   void shrink_delegation(SessionId session_id, const proto::LockRequest& request);
   void replace_claims(SessionId session_id,
                       const google::protobuf::RepeatedPtrField<proto::LockClaim>& claims);
@@ -94,7 +99,8 @@ class LockArbiter {
   LockArbiterContext& context_;
   LockTarget target_;
   std::map<SessionId, Session> sessions_;  // Those with a delegation or a claim.
-  std::vector<Claim> claims_;              // Oldest first.
+  ExpiredDelegations expired_{context_.shard.get_records(), target_};
+  std::vector<Claim> claims_;  // Oldest first.
   std::list<std::unique_ptr<PeerCall>> probe_calls_;
   Timer suspension_timer_{context_.shard.get_runtime()};
 };

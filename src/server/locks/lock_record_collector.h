@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "server/shard_context.h"
 #include "server/step_scheduler.h"
@@ -9,6 +10,7 @@
 namespace epochfs::server {
 
 // Erases the delegation, creator and watch records of ended sessions, in passes of bounded steps.
+// It spares what a LockRetentionRecord retains, for at least kLockRetentionDuration.
 // Each term begins with a pass, which finishes the work of earlier leaders.
 class LockRecordCollector {
  public:
@@ -18,8 +20,10 @@ class LockRecordCollector {
   void request_pass();
 
  private:
+  [[nodiscard]] bool is_record_unused(std::string_view key, std::string_view value) const;
   void run_step();
 
+  Runtime& runtime_;
   storage::RecordStore& records_;
   std::optional<std::string> next_key_;  // Of the current pass.
   bool is_pass_requested_ = false;

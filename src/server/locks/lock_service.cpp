@@ -6,8 +6,10 @@
 #include <utility>
 
 #include "base/serialization.h"
+#include "model/cluster_map.h"
 #include "model/credential_rights.h"
 #include "model/limits.h"
+#include "server/locks/lock_retention.h"
 #include "server/message_record.h"
 #include "server/participant/request_form.h"
 #include "server/participant/session_progress.h"
@@ -37,6 +39,11 @@ Result<void> check_request_form(const proto::LockRequest& request) {
                       request.retained_size(), request.claims_size(), kMaxRetainedLockRangeCount,
                       kMaxLockClaimCount);
   }
+  if (request.previous_session_ids_size() >
+      (request.claims().empty() ? kMaxPreviousSessionCount : 0)) {
+    return make_error(kInvalid, "a lock request has {} previous sessions and {} claims",
+                      request.previous_session_ids_size(), request.claims_size());
+  }
   for (const proto::LockRange& range : request.retained()) {
     RETURN_IF_ERROR(check_range(range));
   }
@@ -51,7 +58,7 @@ Result<void> check_request_form(const proto::LockRequest& request) {
 LockService::LockService(ShardContext& context, const ShardTables& tables)
     : context_{.shard = context,
                .last_generation = context.get_term() << kGenerationCounterBits,
-               .on_session_expired = [this](SessionId session_id) { end_session(session_id); }},
+               .on_session_expired = [this](SessionId session_id) { remove_session(session_id); }},
       tables_(tables),
       collector_(context) {}
 
@@ -70,7 +77,7 @@ void LockService::handle_request(const proto::RelayedRequest& relayed, PeerRespo
     responder(make_shard_request_failure(form.error()));
     return;
   }
-  const Result<void> permission = request.claims().empty()
+  const Result<void> permission = request.claims().empty() && request.previous_session_ids().empty()
                                       ? Result<void>()
                                       : check_permission(session_id, request, relayed.credential());
   LockArbiter& arbiter = get_or_add_arbiter(target);
@@ -97,6 +104,24 @@ PeerResponder LockService::delegate_fresh_ids(SessionId session_id, PeerResponde
 }
 
 void LockService::end_session(SessionId session_id) {
+  if (has_format_version(context_.shard.get_cluster_map(), kLockReclaimFormatVersion)) {
+    proto::LockRetentionRecord record;
+    record.set_end_time_ns(context_.shard.get_runtime().get_wall_time_ns());
+    context_.shard.get_records().put_record(encode_lock_retention_key(session_id),
+                                            serialize_message(record));
+  }
+  remove_session(session_id);
+}
+
+void LockService::end_retention(SessionId session_id) {
+  if (storage::RecordStore& records = context_.shard.get_records();
+      has_retained_locks(records, session_id)) {
+    records.erase_record(encode_lock_retention_key(session_id));
+    collector_.request_pass();
+  }
+}
+
+void LockService::remove_session(SessionId session_id) {
   for (auto element = arbiters_.begin(); element != arbiters_.end();) {
     element->second.remove_session(session_id);
     element = element->second.has_claims() ? std::next(element) : arbiters_.erase(element);
@@ -124,13 +149,14 @@ LockArbiter& LockService::get_or_add_arbiter(const LockTarget& target) {
   // The creator may have returned its delegation earlier. Assuming that it has not costs one
   // recall.
   if (const std::optional<SessionId> creator_id =
-          is_delegated ? std::nullopt : find_creator(target.inode_id)) {
+          is_delegated ? std::nullopt : find_creator(target)) {
     arbiter.delegate_to_creator(*creator_id);
   }
   return arbiter;
 }
 
-std::optional<SessionId> LockService::find_creator(InodeId inode_id) const {
+std::optional<SessionId> LockService::find_creator(const LockTarget& target) const {
+  const InodeId inode_id = target.inode_id;
   const storage::RecordStore& records = context_.shard.get_records();
   std::optional<SessionId> creator_id;
   scan_message_records<proto::LockCreatorRecord>(
@@ -144,8 +170,11 @@ std::optional<SessionId> LockService::find_creator(InodeId inode_id) const {
         }
         return true;
       });
-  return creator_id && !read_session_progress(records, *creator_id).is_ended ? creator_id
-                                                                             : std::nullopt;
+  return creator_id && (!read_session_progress(records, *creator_id).is_ended ||
+                        (target.family != proto::LOCK_FAMILY_EXECUTION &&
+                         has_retained_locks(records, *creator_id)))
+             ? creator_id
+             : std::nullopt;
 }
 
 Result<void> LockService::check_permission(SessionId session_id, const proto::LockRequest& request,

@@ -20,14 +20,19 @@ class LockService {
   // Returns a responder for an AcquireRequest that also delegates the locks of the fresh inode ids
   // in the reply, so that the session can lock the files that it creates without a request.
   [[nodiscard]] PeerResponder delegate_fresh_ids(SessionId session_id, PeerResponder responder);
-  // Frees the session's claims, and its delegations on files with claims. Its other delegations are
-  // freed when a claim conflicts with them, or in the background once the session has ended.
+  // Frees the session's locks, and retains the records with which they can be reclaimed.
   void end_session(SessionId session_id);
+  // Erases those records in the background.
+  void end_retention(SessionId session_id);
 
  private:
+  // Frees the session's claims, and its delegations on files with claims. Its other delegations are
+  // freed when a claim conflicts with them.
+  void remove_session(SessionId session_id);
   LockArbiter& get_or_add_arbiter(const LockTarget& target);
-  // Returns the session that received `inode_id` as a fresh id, unless it has ended.
-  [[nodiscard]] std::optional<SessionId> find_creator(InodeId inode_id) const;
+  // Returns the session that received the file's id as a fresh one, if it may still use or reclaim
+  // its delegation.
+  [[nodiscard]] std::optional<SessionId> find_creator(const LockTarget& target) const;
   [[nodiscard]] Result<void> check_permission(SessionId session_id,
                                               const proto::LockRequest& request,
                                               const proto::Credential& credential) const;

@@ -272,6 +272,9 @@ proto::PeerReply LeaderTerm::execute_peer_request(const proto::PeerRequest& requ
     participant_->revoke_leases(request.revoke());
   } else if (request.has_end_session()) {
     participant_->end_session(request.end_session().session_id());
+    if (!request.end_session().has_expired()) {
+      participant_->end_lock_retention(request.end_session().session_id());
+    }
   } else if (request.has_notify()) {
     *reply.mutable_notify() = coordinator_->handle_notification(request.notify());
   } else if (request.has_status()) {

@@ -164,6 +164,8 @@ class ShardParticipant final : public Participant {
     ledger_.end_session(session_id);
   }
 
+  void end_lock_retention(SessionId session_id) override { locks_.end_retention(session_id); }
+
   [[nodiscard]] std::vector<proto::Blocker> list_blockers() const override {
     return leases_.list_blockers();
   }

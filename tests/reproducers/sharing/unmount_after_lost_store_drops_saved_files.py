@@ -10,6 +10,7 @@ Expected: another mount reads all 20 files. With --control the lock holder makes
 With --sigterm the daemon gets SIGTERM instead of an unmount.
 """
 
+import fcntl
 import os
 import signal
 import subprocess
@@ -43,7 +44,7 @@ os._exit(0)
 
 
 def run_case():
-    with start_cluster("--servers=1", "--lease=3s", "-o", "busy_poll=0") as cluster:
+    with start_cluster("--servers=1", "--sites=2", "--lease=3s", "-o", "busy_poll=0") as cluster:
         writer_path, reader_path = cluster.get_mount_path(0), cluster.get_mount_path(1)
         (writer_path / "database").write_bytes(bytes(4096))
         (writer_path / "output").mkdir()
@@ -60,8 +61,10 @@ def run_case():
         assert holder.stdout.readline() == "locked\n"
         cluster.flush_mount(0)
 
-        cluster.partition_nodes("site-0")
-        time.sleep(6)
+        with open(reader_path / "database.lock") as lock_file:
+            cluster.partition_nodes("site-0")
+            time.sleep(6)
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
         cluster.heal_partitions()
         assert wait_until(lambda: cluster.count_sessions(0) > 1, 30), "the session did not expire"
         time.sleep(1)
