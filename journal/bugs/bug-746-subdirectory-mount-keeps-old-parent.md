@@ -15,6 +15,8 @@ After another mount moved a working directory out of the subdirectory, `..` and 
 
 ## Fix
 
+The fix of [bug 886](bug-886-returned-directory-stays-unreachable.md) has replaced this one, which is that of release 0.3.0.
+
 The daemon moves the dentry into a private directory, whose requests fail with `ENOENT` for every other process. So `..`
 gives `ENOENT`, as in a bind mount. The directory stays usable, and gets its path back when it returns.
 

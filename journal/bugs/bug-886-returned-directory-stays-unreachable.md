@@ -1,6 +1,6 @@
 # Bug 886: a directory that returns to a `subdir=` mount with its parent stays unreachable
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -15,26 +15,23 @@ Another mount moved a working directory out of the subdirectory, and later moved
 Only the directory itself is watched, so the move of an ancestor does not update it. `mark_unreachable` keeps the old `parent_id`, and
 `follow_missed_move` did nothing if that equalled the current parent. It also never ran while the kernel cached the directory's attributes.
 
-## Fix
-
-An unreachable directory's attributes get no timeout, and `follow_missed_move` updates it whatever its parent is. So each path walk that
-searches the directory first restores its path.
-
-## What remains
-
-`getcwd` sends no request, so it gives the unusable path until such a walk, or a lookup of the new path. With an unchanged parent, that is
-still a regression of the fix of bug 746. It needs watches on the ancestors outside the mount, which were not tried for lack of time.
-
 ## Failed attempts
 
-With only the change in `follow_missed_move`, `..` still gave `ENOENT` if the directory was read just before its return.
+Release 0.3.0 gave an unreachable directory's attributes no timeout, so that each path walk first restored its path. `getcwd` sends no
+request and stayed wrong. That would need watches on the ancestors outside the mount. Bugs 900 and 901 came from the same private parent.
+
+## Fix
+
+The private parent is gone. The daemon invalidates the directories of the subtree, revokes their node ids and unhashes their dentries
+(`src/fuse/coherence/departed_directories.cpp`). Each use gives `ESTALE` at once, and `getcwd` gives `ENOENT`. After a return, a lookup
+creates new kernel inodes.
+
+Files are not revoked, because that would discard their mapped stores. A request whose mutation is applied still succeeds.
 
 ## Tests
 
-`test_directory_that_returns_with_its_parent_has_that_parent` in `tests/cluster/test_mount_kinds.py` and
-`tests/reproducers/mount/returned_directory_stays_unreachable.py` failed before and pass. The script is an expected failure with
-`--getcwd-only`.
+`tests/reproducers/mount/returned_directory_stays_unreachable.py`, and three tests of `tests/cluster/test_mount_kinds.py`.
 
 ## Cost
 
-Each path walk in a directory that has left the mount sends a `GETATTR` and waits for a lookup by the daemon. This was not measured.
+A process can no longer work in such a directory. A bind mount of a whole mount still allows that.

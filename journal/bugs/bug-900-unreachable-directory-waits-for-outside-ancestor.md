@@ -1,6 +1,6 @@
 # Bug 900: a directory that has left a `subdir=` mount waits for an ancestor outside it
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -26,3 +26,8 @@ directory that is already unreachable was not tried.
 
 `tests/reproducers/mount/unreachable_directory_waits_for_outside_ancestor.py` stalled in 5 of 7 runs.
 Its control and the earlier build each passed 4 of 4.
+
+## Fix
+
+The directory now fails with `ESTALE` without any lease or lookup; see [bug 886](bug-886-returned-directory-stays-unreachable.md).
+The script accepts that error.

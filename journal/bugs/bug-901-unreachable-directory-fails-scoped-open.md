@@ -1,6 +1,6 @@
 # Bug 901: `openat2` keeps giving `EAGAIN` in a directory that has left a `subdir=` mount
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -28,3 +28,8 @@ directory that is already unreachable was not tried.
 
 `tests/reproducers/mount/unreachable_directory_fails_scoped_open.py` failed in 5 of 5 runs, and passed in 3 of 3 on the earlier build.
 Its control passed in 2 of 2.
+
+## Fix
+
+The directory now fails with `ESTALE` without any lease or lookup; see [bug 886](bug-886-returned-directory-stays-unreachable.md).
+The script accepts that error.

@@ -11,6 +11,7 @@ import re
 import shutil
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -71,52 +72,75 @@ def test_mount_root_is_not_found_below_itself(directories, subdirectory_mount, m
     monkeypatch.chdir(subdirectory_mount / "child")
     (directories[0] / "root/child").rename(directories[0] / "child")
     (directories[0] / "root").rename(directories[0] / "child/root")
-    assert os.listdir() == ["root"]
-    with expect_errno(errno.ELOOP):
+    with expect_errno(errno.ESTALE):
         os.stat("root")
+    assert os.listdir(subdirectory_mount) == []
 
 
-@pytest.mark.parametrize("return_path", ["job", "output/job"])
-def test_directory_outside_the_mount_has_no_parent(
-    directories, subdirectory_mount, monkeypatch, return_path
+@pytest.mark.parametrize("working_path", ["job", "job/child"])
+def test_directory_outside_the_mount_is_stale(
+    directories, subdirectory_mount, monkeypatch, working_path
 ):
     root = directories[0] / "root"
     (root / "job/child").mkdir(parents=True)
     (root / "output").mkdir()
-    monkeypatch.chdir(subdirectory_mount / "job")
+    monkeypatch.chdir(subdirectory_mount / working_path)
+    Path("file").write_text("data")
     job = (root / "job").rename(directories[0] / "job")
-    for path in ("..", "../output", "../..", "child/../../output"):
-        for call in (os.stat, os.listdir, os.chdir, os.listxattr, os.utime):
-            with expect_errno(errno.ENOENT):
-                call(path)
-    assert ".epochfs-unreachable" in os.getcwd()
-    assert not os.path.exists(os.getcwd())
+
+    def check_working_directory_is_stale():
+        with expect_errno(errno.ENOENT):
+            os.getcwd()
+        for path in (".", "file", "..", "../output", "../../output"):
+            for call in (os.stat, os.listdir, os.chdir, os.listxattr, os.utime, os.mkdir):
+                with expect_errno(errno.ESTALE):
+                    call(path)
+
+    check_working_directory_is_stale()
     assert not (subdirectory_mount / "job").exists()
     assert os.listdir(subdirectory_mount) == ["output"]
-    job.chmod(0o750)
-    Path("child/../file").write_text("data")
-    assert (job / "file").read_text() == "data"
-    job.rename(root / return_path)
-    assert Path.cwd() == subdirectory_mount / return_path
-    assert os.stat("..").st_ino == (root / return_path).parent.stat().st_ino
+    job.rename(root / "output/job")
+    check_working_directory_is_stale()
+    os.chdir(subdirectory_mount / "output" / working_path)
+    assert Path.cwd() == subdirectory_mount / "output" / working_path
+    assert os.stat("..").st_ino == (root / "output" / working_path).parent.stat().st_ino
+    assert Path("file").read_text() == "data"
 
 
-@pytest.mark.parametrize("reads_attributes", [False, True])
-def test_directory_that_returns_with_its_parent_has_that_parent(
-    directories, subdirectory_mount, monkeypatch, reads_attributes
+def test_open_file_outside_the_mount_stays_usable(directories, subdirectory_mount):
+    (subdirectory_mount / "job").mkdir()
+    with open(subdirectory_mount / "job/file", "w+b", buffering=0) as file:
+        file.write(b"old")
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = b"new"
+            job = (directories[0] / "root/job").rename(directories[0] / "job")
+            file.write(b"er")
+            assert (job / "file").read_bytes() == b"newer"
+            with open(job / "file", "r+b") as remote_file:
+                remote_file.write(b"low")
+            assert mapping[:] == b"low"
+
+
+def test_only_successful_calls_change_a_directory_that_leaves_the_mount(
+    directories, subdirectory_mount
 ):
-    root = directories[0] / "root"
-    (root / "parent/job").mkdir(parents=True)
-    monkeypatch.chdir(subdirectory_mount / "parent/job")
-    job = (root / "parent/job").rename(directories[0] / "job")
-    parent = (root / "parent").rename(directories[0] / "parent")
-    job.rename(parent / "job")
-    if reads_attributes:
-        assert os.listdir(".") == []
-        os.stat(".")
-    parent = parent.rename(root / "parent")
-    assert os.stat("..").st_ino == parent.stat().st_ino
-    assert Path.cwd() == subdirectory_mount / "parent/job"
+    def create_until_stale(descriptor):
+        names = set()
+        with expect_errno(errno.ESTALE):
+            while True:
+                os.mkdir(str(len(names)), dir_fd=descriptor)
+                names.add(str(len(names)))
+                os.fchmod(descriptor, 0o755)
+        return names
+
+    for name in map(str, range(5)):
+        (subdirectory_mount / name).mkdir()
+        descriptor = os.open(subdirectory_mount / name, os.O_DIRECTORY)
+        with ThreadPoolExecutor() as pool:
+            created_names = pool.submit(create_until_stale, descriptor)
+            job = (directories[0] / "root" / name).rename(directories[0] / name)
+            assert created_names.result() == set(os.listdir(job))
+        os.close(descriptor)
 
 
 @pytest.mark.parametrize(

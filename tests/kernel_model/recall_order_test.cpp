@@ -27,6 +27,7 @@ class BlockedKernel final : public Kernel {
   void invalidate_pages(InodeId, std::vector<ByteRange>, bool, std::vector<pid_t>, Task) override {}
   void read_cached_data(InodeId, ByteRange, std::vector<pid_t>, DataCallback) override {}
   void expire_names(InodeId, std::vector<std::string>, Task) override {}
+  void drop_names(uint64_t, std::vector<std::string>, Task) override {}
   std::function<bool()> pass_inode_lock(InodeId, Task) override {
     return [] { return true; };
   }

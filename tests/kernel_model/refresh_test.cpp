@@ -38,6 +38,7 @@ class RecordingKernel final : public Kernel {
   void read_cached_data(InodeId /*inode_id*/, ByteRange /*range*/,
                         std::vector<pid_t> /*thread_ids*/, DataCallback /*on_done*/) override {}
   void expire_names(InodeId, std::vector<std::string>, Task) override {}
+  void drop_names(uint64_t, std::vector<std::string>, Task) override {}
   std::function<bool()> pass_inode_lock(InodeId, Task) override {
     return [] { return true; };
   }

@@ -96,6 +96,17 @@ void SimulatedNotifier::expire_names(InodeId parent_id, std::vector<std::string>
   });
 }
 
+void SimulatedNotifier::drop_names(uint64_t parent_node_id, std::vector<std::string> names,
+                                   Task on_done) {
+  start_job(fmt::format("drop_names({:x}/{})", parent_node_id, fmt::join(names, ",")), [=, this] {
+    for (const std::string& name : names) {
+      enter_kernel();
+      notify_entry(machine_, parent_node_id, name, /*is_expire_only=*/false);
+    }
+    return on_done;
+  });
+}
+
 std::function<bool()> SimulatedNotifier::pass_inode_lock(InodeId inode_id, Task on_done) {
   const auto sender_id = std::make_shared<pid_t>(0);
   start_job(fmt::format("pass_inode_lock({:x})", inode_id), [=, this] {

@@ -29,6 +29,7 @@ struct AccessUpdate : Request {
   std::vector<InodeId> displaced_ids;        // See displace_directory.
   size_t restored_count = 0;                 // Those of them whose own update has started.
   std::vector<InodeId> old_path_ids;         // The directory and its ancestors before the update.
+  std::optional<std::string> departed_path;  // Set once its node id is revoked.
   bool is_path_current = false;
 };
 

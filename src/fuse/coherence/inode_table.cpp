@@ -191,17 +191,24 @@ void InodeTable::mark_parent_unknown(InodeId directory_id) {
   }
 }
 
-void InodeTable::mark_unreachable(InodeId directory_id) {
-  if (const auto alias = aliases_.find(directory_id); alias != aliases_.end()) {
-    alias->second.name = ".epochfs-unreachable";
-    alias->second.is_parent_unknown = true;
-    alias->second.is_unreachable = true;
+absl::btree_set<InodeId> InodeTable::list_subtree_directories(InodeId top_id) const {
+  absl::btree_set<InodeId> directory_ids{top_id};
+  for (const auto& [directory_id, alias] : aliases_) {
+    if (std::ranges::count(list_path_ids(alias.parent_id), top_id) != 0) {
+      directory_ids.insert(directory_id);
+    }
   }
+  return directory_ids;
 }
 
-bool InodeTable::is_unreachable(InodeId directory_id) const {
-  const auto alias = aliases_.find(directory_id);
-  return alias != aliases_.end() && alias->second.is_unreachable;
+NamesByDirectory InodeTable::list_aliases(const absl::btree_set<InodeId>& directory_ids) const {
+  NamesByDirectory names;
+  for (const InodeId directory_id : directory_ids) {
+    if (const auto alias = aliases_.find(directory_id); alias != aliases_.end()) {
+      names[alias->second.parent_id].push_back(alias->second.name);
+    }
+  }
+  return names;
 }
 
 std::vector<InodeId> InodeTable::list_parent_ids(InodeId inode_id) {

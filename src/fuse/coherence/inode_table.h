@@ -131,11 +131,10 @@ class InodeTable {
   [[nodiscard]] InodeId get_dentry_child(InodeId parent_id, std::string_view name);
   // Reports that the kernel may not have moved the directory's dentry to its last recorded name.
   void mark_parent_unknown(InodeId directory_id);
-  // Reports that the kernel moves the directory's dentry to kUnreachableDirectoryId. A lookup of
-  // its last name is then no revalidation.
-  void mark_unreachable(InodeId directory_id);
-  // True from mark_unreachable until the next record_name of `directory_id`.
-  [[nodiscard]] bool is_unreachable(InodeId directory_id) const;
+  // Returns `top_id`, and the directories whose dentries are beneath it.
+  [[nodiscard]] absl::btree_set<InodeId> list_subtree_directories(InodeId top_id) const;
+  // Returns the names of their dentries.
+  [[nodiscard]] NamesByDirectory list_aliases(const absl::btree_set<InodeId>& directory_ids) const;
   // Returns the directories that may hold a dentry of the inode.
   [[nodiscard]] std::vector<InodeId> list_parent_ids(InodeId inode_id);
   // Returns the directory and the ancestors of its dentry.
@@ -181,7 +180,6 @@ class InodeTable {
     InodeId parent_id = 0;
     std::string name;
     bool is_parent_unknown = false;
-    bool is_unreachable = false;
   };
 
   // Calls `updater` for the names of the inode whose directories the kernel knows.

@@ -15,10 +15,6 @@
 
 namespace epochfs::fuse {
 
-// The parent of the dentries of directories that are no longer beneath the root of the mount; see
-// Coherence::make_unreachable. No shard allocates this id.
-inline constexpr InodeId kUnreachableDirectoryId = make_id(0, (uint64_t{1} << 46U) + 1);
-
 // The attributes that the kernel uses from its own copy, even after a GETATTR whose reply it has
 // ignored.
 struct KernelAttributes {
@@ -121,6 +117,9 @@ class Kernel {
   // Keeps the dentries, and makes their next use send a LOOKUP. Waits for each request that holds
   // the lock of the directory.
   virtual void expire_names(InodeId parent_id, std::vector<std::string> names, Task on_done) = 0;
+  // Unhashes the dentries instead, which detaches the mounts beneath them.
+  virtual void drop_names(uint64_t parent_node_id, std::vector<std::string> names,
+                          Task on_done) = 0;
 
   // Acquires and releases the lock of an inode. The result tells whether the effect is asleep on
   // that lock, so that `on_done` will follow its current holder.

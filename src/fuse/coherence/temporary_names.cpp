@@ -3,12 +3,7 @@
 
 #include <fmt/core.h>
 
-#include <chrono>
-#include <utility>
-
-#include "base/probe.h"
 #include "fuse/coherence/coherence.h"
-#include "model/limits.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -23,21 +18,9 @@ std::string Coherence::add_temporary_name(InodeId inode_id) {
   return name;
 }
 
-// It is too long for an entry too. getcwd can return it, so it has no whitespace.
-const std::string& Coherence::get_unreachable_directory_name() {
-  static const std::string kName =
-      fmt::format("{:-<{}}", ".epochfs-unreachable", kMaxNameBytes + 1);
-  return kName;
-}
-
-std::optional<InodeId> Coherence::look_up_temporary_name(const Request& request, InodeId parent_id,
+std::optional<InodeId> Coherence::look_up_temporary_name(const Request& request,
                                                          std::string_view name) {
-  if (name.size() > kMaxNameBytes && name == get_unreachable_directory_name() &&
-      parent_id == root_id_ && is_own_request(request)) {
-    return kUnreachableDirectoryId;
-  }
-  if (parent_id != kUnreachableDirectoryId &&
-      (!name.starts_with(kTemporaryNamePrefix) || !is_own_request(request))) {
+  if (!name.starts_with(kTemporaryNamePrefix) || !is_own_request(request)) {
     return std::nullopt;
   }
   const auto entry = temporary_names_.find(std::string(name));

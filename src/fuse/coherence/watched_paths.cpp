@@ -22,8 +22,7 @@ Result<void> Coherence::follow_missed_move(Request& request, const client::Inode
   if (view.access->type() != proto::FILE_TYPE_DIRECTORY || view.access->parent_ids().empty() ||
       directory_id == root_id_ || request.has_followed_move ||
       !inodes_.has_other_parent(directory_id, view.access->parent_ids(0)) ||
-      (inodes_.list_parent_ids(directory_id).front() == view.access->parent_ids(0) &&
-       !inodes_.is_unreachable(directory_id)) ||
+      inodes_.list_parent_ids(directory_id).front() == view.access->parent_ids(0) ||
       kernel_.is_own_thread(request.thread_id)) {
     return {};
   }
@@ -42,8 +41,8 @@ Result<void> Coherence::follow_missed_move(Request& request, const client::Inode
 Result<void> Coherence::update_path(AccessUpdate& update, client::Operation& operation) {
   if (!update.is_path_current && update.inode_id != root_id_) {
     ASSIGN_OR_RETURN(const bool is_outside_mount, has_left_mount(operation, update.inode_id));
-    if (is_outside_mount && update.last_path != get_unreachable_directory_name()) {
-      return make_unreachable(update);
+    if (is_outside_mount) {
+      return revoke_subtree(update);
     }
     Result<std::string> path = find_current_path(update, operation);
     if (!path && path.error().code == client::kWouldBlock) {
@@ -69,57 +68,6 @@ Result<void> Coherence::update_path(AccessUpdate& update, client::Operation& ope
   return {};
 }
 
-// Whether the directory has a new parent that is not beneath `root_id_`. False if an ancestor is
-// unreadable.
-Result<bool> Coherence::has_left_mount(client::Operation& operation, InodeId directory_id) {
-  if (root_id_ == kRootInodeId) {
-    return false;
-  }
-  InodeId ancestor_id = directory_id;
-  while (ancestor_id != root_id_ && ancestor_id != kRootInodeId) {
-    const Result<const proto::Access*> access = operation.get_access(ancestor_id);
-    if (!access && access.error().code == client::kWouldBlock) {
-      return tl::unexpected(access.error());
-    }
-    if (!access || (*access)->parent_ids().empty() ||
-        (ancestor_id == directory_id &&
-         !inodes_.has_other_parent(directory_id, (*access)->parent_ids(0)))) {
-      return false;
-    }
-    ancestor_id = (*access)->parent_ids(0);
-  }
-  return ancestor_id != root_id_;
-}
-
-// ".." follows the parent even of an unhashed dentry. So this moves the dentry to
-// kUnreachableDirectoryId, which gives other processes ENOENT, as ".." does in a bind mount.
-tl::unexpected<Error> Coherence::make_unreachable(AccessUpdate& update) {
-  const std::string name = std::to_string(++last_sequence_);
-  temporary_names_[name] = update.inode_id;
-  inodes_.mark_parent_unknown(update.inode_id);
-  update.last_path = get_unreachable_directory_name();
-  return walk_path(update, update.last_path + '/' + name, [this, &update, name] {
-    temporary_names_.erase(name);
-    // The directory may have returned, and have been looked up, during the walk.
-    inodes_.mark_parent_unknown(update.inode_id);
-    update.is_path_current = false;
-  });
-}
-
-Result<void> Coherence::confirm_unreachable_name(client::Operation& operation,
-                                                 const std::string& name) {
-  if (const auto entry = temporary_names_.find(name); entry != temporary_names_.end()) {
-    operation.set_status_lease_optional(true);
-    ASSIGN_OR_RETURN(const bool is_outside_mount, has_left_mount(operation, entry->second));
-    if (is_outside_mount) {
-      inodes_.mark_unreachable(entry->second);
-      return {};
-    }
-  }
-  return make_error(std::errc::no_such_file_or_directory,
-                    "name={:?} has no directory outside the mount", name);
-}
-
 // After an exchange, `path` leads through another directory's dentry. Its failed revalidation would
 // detach the mounts beneath it, so a lookup first moves the highest such dentry to a temporary
 // name.
@@ -141,7 +89,8 @@ Result<void> Coherence::displace_directory(AccessUpdate& update, client::Operati
       if (!other && other.error().code == client::kWouldBlock) {
         return tl::unexpected(other.error());
       }
-      if (other && !(*other)->parent_ids().empty()) {
+      ASSIGN_OR_RETURN(const bool is_outside_mount, has_left_mount(operation, child_id));
+      if (other && !(*other)->parent_ids().empty() && !is_outside_mount) {
         other_id = child_id;
         name_offset = offset;
       }

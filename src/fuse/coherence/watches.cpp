@@ -114,6 +114,9 @@ void Coherence::run_access_update(const std::shared_ptr<AccessUpdate>& update) {
 
 Result<void> Coherence::advance_access_update(AccessUpdate& update, client::Operation& operation) {
   const InodeId inode_id = update.inode_id;
+  if (std::optional<std::string> path = std::exchange(update.departed_path, std::nullopt)) {
+    return walk_path(update, *std::move(path));  // The failed revalidation unhashes its dentry.
+  }
   if (!needs_watch(inode_id)) {
     return {};
   }

@@ -29,13 +29,15 @@ void FuseAdapter::attach_client(client::Client& client) {
   runner_ = std::make_unique<RequestRunner>(runtime_, client, coherence_);
   write_back_queue_ =
       std::make_unique<WriteBackQueue>(runtime_, client, *runner_, options_.state_path);
-  coherence_.attach_client(client, [this](const RequestPointer& request, std::errc code) {
+  const auto resume_request = [this](const RequestPointer& request, std::errc code) {
     if (code == std::errc{}) {
       runner_->run_request(std::static_pointer_cast<FuseRequest>(request));
     } else {
       runner_->fail_request(std::static_pointer_cast<FuseRequest>(request), code);
     }
-  });
+  };
+  coherence_.attach_client(client, resume_request,
+                           std::bind_front(&FuseAdapter::revoke_directory, this));
 }
 
 fuse_lowlevel_ops FuseAdapter::make_operations(const CoherenceOptions& options) {
@@ -185,6 +187,14 @@ void FuseAdapter::revoke_subtrees(const absl::btree_set<InodeId>& top_ids) {
     channel_.get_node_ids().revoke_node_id(inode_id);
     coherence_.forget_inode(inode_id, UINT64_MAX);
   }
+}
+
+uint64_t FuseAdapter::revoke_directory(InodeId directory_id) {
+  const uint64_t node_id = channel_.get_node_id(directory_id);
+  runner_->fail_requests_for_inodes({directory_id}, std::errc{ESTALE});
+  channel_.get_node_ids().revoke_node_id(directory_id, RevocationError::kStale);
+  coherence_.forget_inode(directory_id, UINT64_MAX);
+  return node_id;
 }
 
 Result<OpenFile*> FuseAdapter::find_open_file(uint64_t file_handle) {

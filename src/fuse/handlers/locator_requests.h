@@ -1,8 +1,5 @@
 #pragma once
 
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include "fuse/handlers/handlers.h"
 
 namespace epochfs::fuse {
@@ -17,18 +14,6 @@ namespace epochfs::fuse {
              .get_locator()
              .is_opening_mount(request.thread_id) &&
          !operation.peek_attributes(directory_id);
-}
-
-// The timeout of the dentry of kUnreachableDirectoryId.
-inline constexpr double kPrivateDirectoryTimeoutSeconds = 1e6;
-
-// Without group bits in the mode, the kernel requests no ACL.
-[[nodiscard]] inline struct stat make_private_directory_attributes(InodeId directory_id) {
-  struct stat attributes{};
-  attributes.st_ino = directory_id;
-  attributes.st_mode = S_IFDIR | S_IXUSR | S_IXOTH;
-  attributes.st_nlink = 1;
-  return attributes;
 }
 
 }  // namespace epochfs::fuse

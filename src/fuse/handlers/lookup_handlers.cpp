@@ -200,14 +200,8 @@ Result<void> reply_to_temporary_name(const FuseRequest& request, InodeId inode_i
   }
   FuseAdapter& adapter = get_adapter(request.handle);
   fuse_entry_param entry{.ino = adapter.get_channel().get_node_id(inode_id)};
-  if (inode_id == kUnreachableDirectoryId) {
-    entry.attr = make_private_directory_attributes(inode_id);
-    entry.entry_timeout = kPrivateDirectoryTimeoutSeconds;
-  } else {
-    entry.attr.st_ino = inode_id;
-    entry.attr.st_mode =
-        adapter.get_coherence().get_inodes().find_inode(inode_id)->is_directory ? S_IFDIR : S_IFREG;
-  }
+  entry.attr.st_ino = inode_id;
+  entry.attr.st_mode = S_IFDIR;
   fuse_reply_entry(request.handle, &entry);
   return {};
 }
@@ -223,11 +217,8 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
       [parent_id, name = std::string(name)](FuseRequest& request,
                                             client::Operation& operation) -> Result<void> {
         Coherence& coherence = get_adapter(request.handle).get_coherence();
-        if (parent_id == kUnreachableDirectoryId) {
-          RETURN_IF_ERROR(coherence.confirm_unreachable_name(operation, name));
-        }
         if (const std::optional<InodeId> inode_id =
-                coherence.look_up_temporary_name(request, parent_id, name)) {
+                coherence.look_up_temporary_name(request, name)) {
           return reply_to_temporary_name(request, *inode_id);
         }
         RETURN_IF_ERROR(

@@ -93,7 +93,8 @@ void ProcessChecks::revoke_lost_inode(const FuseRequestPointer& open, InodeId in
   }
   PROBE("fuse.inode_of_lost_mappings_revoked");
   adapter.get_runner().fail_requests_for_inodes({inode_id}, std::errc{ESTALE});
-  adapter.get_channel().get_node_ids().revoke_node_id(inode_id, /*restarts_calls=*/true);
+  adapter.get_channel().get_node_ids().revoke_node_id(inode_id,
+                                                      RevocationError::kStaleWithoutHandle);
   adapter.get_coherence().forget_inode(inode_id, UINT64_MAX);
   for (const uint64_t file_handle : handles_.list_handles(inode_id, FileUse::kWrite)) {
     handles_.clear_read_write_flag(file_handle);  // It reaches no page of the next inode.

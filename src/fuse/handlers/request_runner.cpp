@@ -63,7 +63,9 @@ void RequestRunner::fail_all_requests(std::errc code) {
 void RequestRunner::fail_requests_for_inodes(const absl::btree_set<InodeId>& inode_ids,
                                              std::errc code) {
   for (const auto& entry : absl::btree_map<uint64_t, FuseRequestPointer>(held_requests_)) {
-    if (inode_ids.contains(entry.second->addressed_inode_id)) {
+    // ESTALE says that the call has had no effect.
+    if (inode_ids.contains(entry.second->addressed_inode_id) &&
+        !(entry.second->is_applied && code == std::errc{ESTALE})) {
       fail_request(entry.second, code);
     }
   }

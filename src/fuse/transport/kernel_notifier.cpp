@@ -128,6 +128,17 @@ void KernelNotifier::expire_names(InodeId parent_id, std::vector<std::string> na
   });
 }
 
+void KernelNotifier::drop_names(uint64_t parent_node_id, std::vector<std::string> names,
+                                Task on_done) {
+  submit_lock_job(parent_node_id, [this, parent_node_id, names = std::move(names),
+                                   on_done = std::move(on_done)]() mutable {
+    for (const std::string& name : names) {
+      send_entry_invalidation(get_device(), parent_node_id, name, /*is_expire_only=*/false);
+    }
+    return std::move(on_done);
+  });
+}
+
 std::function<bool()> KernelNotifier::pass_inode_lock(InodeId inode_id, Task on_done) {
   const auto sender_id = std::make_shared<std::atomic<pid_t>>(0);
   const auto is_started = std::make_shared<std::atomic<bool>>(false);

@@ -37,6 +37,7 @@ class KernelNotifier final : public Kernel {
   void read_cached_data(InodeId inode_id, ByteRange range, std::vector<pid_t> thread_ids,
                         DataCallback on_done) override;
   void expire_names(InodeId parent_id, std::vector<std::string> names, Task on_done) override;
+  void drop_names(uint64_t parent_node_id, std::vector<std::string> names, Task on_done) override;
   std::function<bool()> pass_inode_lock(InodeId inode_id, Task on_done) override;
   void release_inodes(std::vector<UnusedInode> inodes) override;
   void raise_size(InodeId inode_id, uint64_t size_bytes, Task on_done) override;

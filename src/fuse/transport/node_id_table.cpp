@@ -6,8 +6,6 @@
 #include <cstddef>
 #include <cstring>
 
-#include "fuse/coherence/kernel.h"
-
 namespace epochfs::fuse {
 namespace {
 
@@ -61,11 +59,9 @@ InodeId NodeIdTable::get_inode_id(uint64_t node_id) const {
   return translate_id(inode_ids_, node_id);
 }
 
-void NodeIdTable::revoke_node_id(InodeId inode_id, bool restarts_calls) {
+void NodeIdTable::revoke_node_id(InodeId inode_id, RevocationError error) {
   const MutexLock lock(mutex_);
-  if (restarts_calls) {
-    restarting_node_ids_.insert(translate_id(node_ids_, inode_id));
-  }
+  errors_by_node_id_[translate_id(node_ids_, inode_id)] = error;
   const uint64_t node_id =
       make_id(get_shard_id(inode_id), kFirstReplacementNumber + revocation_count_++);
   node_ids_[inode_id] = node_id;
@@ -92,17 +88,15 @@ Result<InodeId> NodeIdTable::translate_request(char* request) const {
     translate_field(request + sizeof(fuse_in_header));
   }
   const InodeId inode_id = translate_field(request + offsetof(fuse_in_header, nodeid));
-  if (inode_id == kUnreachableDirectoryId && opcode != FUSE_LOOKUP && opcode != FUSE_GETATTR) {
-    return make_error(std::errc::no_such_file_or_directory,
-                      "inode_id={} is not beneath the root of the mount", inode_id);
-  }
   const bool is_close = opcode == FUSE_FLUSH || opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR;
   if (revoked_id == 0 || is_close) {
     return inode_id;
   }
   const MutexLock lock(mutex_);
+  const RevocationError error = errors_by_node_id_.at(revoked_id);
   const bool restarts_call =
-      restarting_node_ids_.contains(revoked_id) && !has_file_handle(opcode, request);
+      error == RevocationError::kStale ||
+      (error == RevocationError::kStaleWithoutHandle && !has_file_handle(opcode, request));
   return make_error(restarts_call ? std::errc{ESTALE} : std::errc::io_error,
                     "node_id={} is revoked", revoked_id);
 }

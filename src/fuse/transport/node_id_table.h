@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <atomic>
 #include <cstdint>
@@ -11,6 +10,13 @@
 #include "model/identifiers.h"
 
 namespace epochfs::fuse {
+
+// What a request for a revoked node id gets. After ESTALE, the kernel looks its path up again.
+enum class RevocationError : uint8_t {
+  kIoError,
+  kStaleWithoutHandle,  // A request with a file handle gets EIO.
+  kStale,
+};
 
 // The ids by which the kernel knows inodes. A node id is the inode id until it is revoked. The next
 // lookup then creates another kernel inode with its own page cache, and the descriptors, mappings
@@ -23,9 +29,7 @@ class NodeIdTable {
   [[nodiscard]] bool is_revoked(uint64_t node_id) const {
     return get_node_id(get_inode_id(node_id)) != node_id;
   }
-  // With `restarts_calls`, a request without a file handle gets ESTALE instead of EIO, after which
-  // the kernel looks its path up again.
-  void revoke_node_id(InodeId inode_id, bool restarts_calls = false);
+  void revoke_node_id(InodeId inode_id, RevocationError error = RevocationError::kIoError);
   // Replaces the node ids in a request by inode ids, except those that the kernel forgets. Returns
   // the inode to which it is addressed. Fails if it uses a revoked id and closes no
   // descriptor.
@@ -36,7 +40,7 @@ class NodeIdTable {
   mutable Mutex mutex_;
   absl::flat_hash_map<InodeId, uint64_t> node_ids_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<uint64_t, InodeId> inode_ids_ ABSL_GUARDED_BY(mutex_);
-  absl::flat_hash_set<uint64_t> restarting_node_ids_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<uint64_t, RevocationError> errors_by_node_id_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace epochfs::fuse

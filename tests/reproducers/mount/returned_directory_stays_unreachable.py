@@ -1,16 +1,15 @@
-"""A working directory that has left a subdir mount stays unreachable after it returns with its
-parent: ".." gives ENOENT, and getcwd gives a path through .epochfs-unreachable.
+"""A working directory that has left a subdir mount gives a false path after it returns with its
+parent.
 
---control uses a bind mount of /project, which docs/commands.md calls equivalent.
---getcwd-only omits the lookup of "..", which restores the path.
+Expected: getcwd fails, and the directory is usable by its new path.
+Control: the directory stays within the subdirectory, so getcwd succeeds.
 """
 
 import os
-import sys
 
 from support.cluster import start_cluster
+from support.files import get_outcome
 from support.mounts import add_mount
-from support.processes import run_command
 from support.runner import IS_CONTROL, run_reproducer
 
 
@@ -19,20 +18,18 @@ def run_case():
         root = cluster.get_mount_path(0)
         (root / "project/parent/job").mkdir(parents=True)
         mount_path = cluster.get_path("project")
-        if IS_CONTROL:
-            os.mkdir(mount_path)
-            run_command("mount", "--bind", cluster.get_path(1, "project"), mount_path)
-        else:
-            add_mount(cluster, mount_path, "subdir=project")
+        add_mount(cluster, mount_path, "subdir=project")
         os.chdir(f"{mount_path}/parent/job")
-        os.rename(root / "project/parent/job", root / "job")
-        os.rename(root / "project/parent", root / "parent")
-        os.rename(root / "job", root / "parent/job")
-        os.rename(root / "parent", root / "project/parent")
-        return {"has_parent": True, "path": "parent/job"}, {
-            "has_parent": "--getcwd-only" in sys.argv or os.path.isdir(".."),
-            "path": os.getcwd().removeprefix(f"{mount_path}/")[:20],
-        }
+        archive = root / ("project/archive" if IS_CONTROL else "archive")
+        archive.mkdir()
+        os.rename(root / "project/parent/job", archive / "job")
+        os.rename(root / "project/parent", archive / "parent")
+        os.rename(archive / "job", archive / "parent/job")
+        os.rename(archive / "parent", root / "project/parent")
+        outcome = get_outcome(os.getcwd).upper()
+        os.chdir(path := f"{mount_path}/parent/job")
+        expected = ["OK" if IS_CONTROL else "ENOENT", path, True]
+        return expected, [outcome, os.getcwd(), os.path.samefile("..", f"{mount_path}/parent")]
 
 
 run_reproducer(run_case)

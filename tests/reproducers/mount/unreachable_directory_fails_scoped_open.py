@@ -2,7 +2,7 @@
 
 Trigger: no fault and no concurrency. Mount 0 moves the directory out of the subdirectory. A process
 then repeats openat2 of "child/../file" relative to its descriptor of that directory.
-Expected: an attempt succeeds, because no rename runs.
+Expected: ESTALE, which asks for no retry.
 Control: the directory is renamed within the subdirectory.
 """
 
@@ -41,7 +41,7 @@ def run_case():
         add_mount(cluster, mount_path, "subdir=project")
         descriptor = os.open(f"{mount_path}/job", os.O_DIRECTORY)
         os.rename(root / "project/job", root / ("project/renamed" if IS_CONTROL else "job"))
-        return "OK", open_with_retries(descriptor, b"child/../file")
+        return "OK" if IS_CONTROL else "ESTALE", open_with_retries(descriptor, b"child/../file")
 
 
 run_reproducer(run_case)

@@ -1,0 +1,76 @@
+// Directories that another client has moved out of a mounted subdirectory.
+//
+// ".." follows the parent even of an unhashed dentry, and the new parent has none. So their node
+// ids are revoked, and each use of them fails with ESTALE. Open files keep their node ids and their
+// pages.
+
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+
+namespace epochfs::fuse {
+
+// Whether the directory has a new parent that is not beneath `root_id_`. False if an ancestor is
+// unreadable.
+Result<bool> Coherence::has_left_mount(client::Operation& operation, InodeId directory_id) {
+  if (root_id_ == kRootInodeId) {
+    return false;
+  }
+  InodeId ancestor_id = directory_id;
+  while (ancestor_id != root_id_ && ancestor_id != kRootInodeId) {
+    const Result<const proto::Access*> access = operation.get_access(ancestor_id);
+    if (!access && access.error().code == client::kWouldBlock) {
+      return tl::unexpected(access.error());
+    }
+    if (!access || (*access)->parent_ids().empty() ||
+        (ancestor_id == directory_id &&
+         !inodes_.has_other_parent(directory_id, (*access)->parent_ids(0)))) {
+      return false;
+    }
+    ancestor_id = (*access)->parent_ids(0);
+  }
+  return ancestor_id != root_id_;
+}
+
+// After the invalidation, each search of a directory sends a GETATTR, which fails.
+tl::unexpected<Error> Coherence::revoke_subtree(AccessUpdate& update) {
+  PROBE("fuse.directory_left_mount");
+  const absl::btree_set<InodeId> directory_ids = inodes_.list_subtree_directories(update.inode_id);
+  std::vector<KeyRange> ranges;
+  ranges.reserve(directory_ids.size());
+  for (const InodeId directory_id : directory_ids) {
+    ranges.push_back(make_key_range(directory_id, kAccessPosition));
+  }
+  const Task on_invalidated = [this, &update, directory_ids, resume = make_resume_task(update)] {
+    update.departed_path = inodes_.find_path(update.inode_id);
+    revoke_directories(directory_ids, resume);
+  };
+  post_task([this, ranges, on_invalidated] { start_invalidation(ranges, on_invalidated); });
+  return tl::unexpected(Error{kPostponed});
+}
+
+// getcwd fails only if the dentry of the working directory itself is unhashed. A name in a revoked
+// directory can denote nothing else any more, so it is dropped.
+void Coherence::revoke_directories(const absl::btree_set<InodeId>& directory_ids,
+                                   const Task& on_done) {
+  NamesByDirectory names = inodes_.list_aliases(directory_ids);
+  const auto pending_count = std::make_shared<size_t>(1);
+  const Task finish_step = [pending_count, on_done] {
+    if (--*pending_count == 0) {
+      on_done();
+    }
+  };
+  for (const InodeId directory_id : directory_ids) {
+    const uint64_t node_id = revoke_directory_(directory_id);
+    if (const auto element = names.find(directory_id); element != names.end()) {
+      ++*pending_count;
+      kernel_.drop_names(node_id, std::move(element->second), finish_step);
+    }
+  }
+  post_task(finish_step);
+}
+
+}  // namespace epochfs::fuse
