@@ -26,6 +26,9 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
     result_.hello = hello;
   }
 
+  void set_queue(HandshakeQueue& queue) { queue_ = &queue; }
+  [[nodiscard]] TlsStream& get_stream() const { return *result_.stream; }
+
   void start_exchange() {
     asio::post(timer_.get_executor(), [self = shared_from_this()] {
       self->timer_.async_wait([self](boost::system::error_code) {
@@ -36,8 +39,38 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   }
 
  private:
+  void wait_for_admission() {
+    const Result<bool> has_input = get_stream().buffer_input();
+    if (!has_input) {
+      report_error(has_input.error());
+    } else if (*has_input) {
+      // The wait of `timer_` owns this object until the deadline.
+      std::exchange(queue_, nullptr)
+          ->add_handshake(timer_.get_executor(), timer_.expiry(), [weak = weak_from_this()] {
+            if (const std::shared_ptr<Handshake> self = weak.lock()) {
+              self->handle_admission();
+            }
+          });
+    } else {
+      get_stream().wait_until_ready(IoDirection::kRead,
+                                    [self = shared_from_this()] { self->continue_exchange(); });
+    }
+  }
+
+  void handle_admission() {
+    // The peer may have abandoned the attempt meanwhile.
+    if (const Result<bool> has_input = get_stream().buffer_input(); !has_input) {
+      report_error(has_input.error());
+    }
+    continue_exchange();
+  }
+
   void continue_exchange() {
     if (!handler_) {
+      return;
+    }
+    if (queue_ != nullptr) {
+      wait_for_admission();
       return;
     }
     const Result<bool> is_complete = exchange_available_bytes();
@@ -113,7 +146,8 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   const TlsStream::Side side_;
   const proto::Role expected_role_;
   asio::steady_timer timer_;
-  HandshakeHandler handler_;  // Empty once it has run.
+  HandshakeHandler handler_;         // Empty once it has run.
+  HandshakeQueue* queue_ = nullptr;  // Set until an incoming handshake has entered it.
   EstablishedStream result_;
   bool is_authenticated_ = false;
   size_t received_bytes_ = 0;
@@ -122,15 +156,20 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
 }  // namespace
 
 void start_connecting_handshake(const TlsContext& context, HandshakeRequest request,
-                                proto::Role peer_role, const proto::ConnectionHello& hello) {
-  std::make_shared<Handshake>(context, TlsStream::Side::kConnecting, std::move(request), peer_role,
-                              hello)
-      ->start_exchange();
+                                const std::string& address, proto::Role peer_role,
+                                const proto::ConnectionHello& hello) {
+  const auto handshake = std::make_shared<Handshake>(context, TlsStream::Side::kConnecting,
+                                                     std::move(request), peer_role, hello);
+  handshake->get_stream().enable_resumption(context.outgoing_sessions, address);
+  handshake->start_exchange();
 }
 
-void start_accepting_handshake(const TlsContext& context, HandshakeRequest request) {
-  std::make_shared<Handshake>(context, TlsStream::Side::kAccepting, std::move(request))
-      ->start_exchange();
+void start_accepting_handshake(const TlsContext& context, HandshakeQueue& queue,
+                               HandshakeRequest request) {
+  const auto handshake =
+      std::make_shared<Handshake>(context, TlsStream::Side::kAccepting, std::move(request));
+  handshake->set_queue(queue);
+  handshake->start_exchange();
 }
 
 void refuse_stream(TlsStream& stream, std::string_view reason) {

@@ -2,8 +2,10 @@
 
 #include <functional>
 #include <memory>
+#include <string>
 
 #include "net/frame.h"
+#include "net/handshake_queue.h"
 #include "net/tls_stream.h"
 #include "proto/transport.pb.h"
 
@@ -31,10 +33,12 @@ struct HandshakeRequest {
 // Authenticates the peer, verifies that it has `peer_role`, and sends `hello`. The peer answers a
 // hello only to refuse it, so messages follow after one round trip.
 void start_connecting_handshake(const TlsContext& context, HandshakeRequest request,
-                                proto::Role peer_role, const proto::ConnectionHello& hello);
+                                const std::string& address, proto::Role peer_role,
+                                const proto::ConnectionHello& hello);
 
-// Authenticates the peer and receives its hello.
-void start_accepting_handshake(const TlsContext& context, HandshakeRequest request);
+// Authenticates the peer and receives its hello, once `queue` admits the handshake.
+void start_accepting_handshake(const TlsContext& context, HandshakeQueue& queue,
+                               HandshakeRequest request);
 
 // Tells the peer `reason`, if the socket accepts it at once, and closes `stream`.
 void refuse_stream(TlsStream& stream, std::string_view reason);

@@ -87,7 +87,7 @@ class AsioNetworkNode final : public NetworkNode {
   void authenticate_stream(std::unique_ptr<ByteStream> stream, const asio::any_io_executor& strand,
                            const std::string& peer_address) {
     start_accepting_handshake(
-        resources_.tls_context,
+        resources_.tls_context, handshakes_,
         {std::move(stream), strand, std::chrono::steady_clock::now() + kAcceptTimeout,
          std::make_shared<TrafficCounters>(),
          std::bind_front(&AsioNetworkNode::route_stream, this, peer_address)});
@@ -135,6 +135,7 @@ class AsioNetworkNode final : public NetworkNode {
 
   std::unique_ptr<IoThreads> link_threads_;
   NodeResources resources_;
+  HandshakeQueue handshakes_;
   std::unique_ptr<TcpListener> listener_;
   std::string listen_address_;
   std::once_flag stop_flag_;

@@ -53,7 +53,7 @@ void establish_channel(NodeResources& resources, const ConnectOptions& options,
         }
         start_connecting_handshake(context,
                                    {std::move(*stream), strand, deadline, counters, on_established},
-                                   options.peer_role, hello);
+                                   options.address, options.peer_role, hello);
       });
 }
 

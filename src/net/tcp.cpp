@@ -188,28 +188,44 @@ Result<void> TcpListener::bind_address(const std::string& address) {
 
 Result<void> TcpListener::start_listening() {
   RETURN_IF_ERROR(listen_on_acceptor(acceptor_, bound_address_));
-  asio::post(context_, [this] { accept_next_socket(); });
+  acceptor_.non_blocking(true);
+  // Asio would otherwise block after an aborted connection.
+  acceptor_.set_option(tcp::acceptor::enable_connection_aborted(true));
+  asio::post(context_, [this] { accept_pending_sockets(); });
   return {};
 }
 
-void TcpListener::accept_next_socket() {
-  const asio::any_io_executor strand = asio::make_strand(context_);
-  acceptor_.async_accept(strand, peer_endpoint_, [this, strand](error_code error, auto socket) {
+// Empties the kernel's queue. That is served in order of arrival, so under overload a connection
+// would spend its peer's timeout there.
+void TcpListener::accept_pending_sockets() {
+  error_code error;
+  for (int count = 0; count < tcp::acceptor::max_listen_connections; ++count) {
+    const asio::any_io_executor strand = asio::make_strand(context_);
+    tcp::endpoint peer_endpoint;
+    tcp::socket socket(strand);
+    error = acceptor_.accept(socket, peer_endpoint, error);
     // A node ends if it cannot open a file of its log or store.
     if (!error && is_reserved_descriptor(socket.native_handle())) {
       error = asio::error::no_descriptors;
     }
     if (error) {
-      spdlog::warn("cannot accept a connection on address={}: {}", bound_address_, error.message());
-      retry_timer_.expires_after(kAcceptRetryInterval);
-      retry_timer_.async_wait([this](error_code) { accept_next_socket(); });
-      return;
+      break;
     }
     if (auto stream = make_socket_stream(std::move(socket))) {
-      handler_(std::move(*stream), strand, format_endpoint(peer_endpoint_));
+      handler_(std::move(*stream), strand, format_endpoint(peer_endpoint));
     }
-    asio::post(context_, [this] { accept_next_socket(); });
-  });
+  }
+  const auto resume = [this](error_code) { accept_pending_sockets(); };
+  if (error == asio::error::would_block) {
+    acceptor_.async_wait(tcp::acceptor::wait_read, resume);
+    return;
+  }
+  const bool has_failed = error && error != asio::error::connection_aborted;
+  if (has_failed) {
+    spdlog::warn("cannot accept a connection on address={}: {}", bound_address_, error.message());
+  }
+  retry_timer_.expires_after(has_failed ? kAcceptRetryInterval : std::chrono::milliseconds(0));
+  retry_timer_.async_wait(resume);
 }
 
 }  // namespace epochfs::net

@@ -44,13 +44,12 @@ class TcpListener {
   [[nodiscard]] const std::string& get_bound_address() const { return bound_address_; }
 
  private:
-  void accept_next_socket();
+  void accept_pending_sockets();
 
   asio::io_context& context_;
   const AcceptHandler handler_;
   asio::ip::tcp::acceptor acceptor_;
   asio::steady_timer retry_timer_;
-  asio::ip::tcp::endpoint peer_endpoint_;
   std::string bound_address_;
 };
 

@@ -6,6 +6,8 @@ namespace epochfs::net {
 namespace {
 
 constexpr const char* kCipherSuites = "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256";
+constexpr unsigned char kSessionIdContext = 1;
+constexpr long kMaxIncomingSessionCount = 16384;
 
 }  // namespace
 
@@ -25,14 +27,19 @@ Result<TlsContext> load_tls_context(const std::filesystem::path& credential_path
       SSL_CTX_use_cert_and_key(settings, bundle.certificates[0].get(), bundle.key.get(), nullptr,
                                /*override=*/1) != 1 ||
       X509_STORE_add_cert(SSL_CTX_get_cert_store(settings), bundle.certificates[1].get()) != 1 ||
-      SSL_CTX_set_num_tickets(settings, 0) != 1) {
+      SSL_CTX_set_session_id_context(settings, &kSessionIdContext, 1) != 1 ||
+      SSL_CTX_set_num_tickets(settings, 1) != 1) {
     return make_openssl_error(std::errc::invalid_argument,
                               fmt::format("cannot use credential {:?}", credential_path.string()));
   }
   SSL_CTX_set_verify(settings, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_verify_depth(settings, 0);               // No intermediate authorities.
   SSL_CTX_set_mode(settings, SSL_MODE_NO_AUTO_CHAIN);  // The peer has the authority's certificate.
-  SSL_CTX_set_session_cache_mode(settings, SSL_SESS_CACHE_OFF);
+  // A ticket only names a session in this process. A stateless one would contain the peer's
+  // certificate, which OpenSSL parses again at each use.
+  SSL_CTX_set_options(settings, SSL_OP_NO_TICKET);
+  SSL_CTX_set_session_cache_mode(settings, SSL_SESS_CACHE_SERVER);
+  SSL_CTX_sess_set_cache_size(settings, kMaxIncomingSessionCount);
   SSL_CTX_set_read_ahead(settings, 1);  // One system call for a record's header and body.
   return context;
 }

@@ -3,9 +3,11 @@
 #include <openssl/ssl.h>
 
 #include <filesystem>
+#include <memory>
 
 #include "base/result.h"
 #include "net/openssl_support.h"
+#include "net/tls_session_cache.h"
 #include "proto/cluster.pb.h"
 
 namespace epochfs::net {
@@ -14,6 +16,7 @@ namespace epochfs::net {
 struct TlsContext {
   OpenSslPointer<SSL_CTX, SSL_CTX_free> settings;
   proto::Credential credential;
+  std::shared_ptr<TlsSessionCache> outgoing_sessions = std::make_shared<TlsSessionCache>();
 };
 
 [[nodiscard]] Result<TlsContext> load_tls_context(const std::filesystem::path& credential_path);

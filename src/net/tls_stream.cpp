@@ -1,8 +1,10 @@
 #include "net/tls_stream.h"
 
+#include <array>
 #include <boost/asio/post.hpp>
 
 #include "base/check.h"
+#include "base/probe.h"
 #include "net/certificate.h"
 
 namespace epochfs::net {
@@ -34,6 +36,36 @@ TlsStream::TlsStream(const TlsContext& context, Side side, std::unique_ptr<ByteS
   }
 }
 
+// OpenSSL would invalidate a session that ends without a close_notify alert. Frames have lengths,
+// so a truncated stream is detected without one.
+TlsStream::~TlsStream() { SSL_set_shutdown(session_.get(), SSL_SENT_SHUTDOWN); }
+
+void TlsStream::enable_resumption(std::shared_ptr<TlsSessionCache> cache, std::string address) {
+  const std::scoped_lock lock(mutex_);
+  if (const TlsSessionCache::Session session = cache->find_session(address)) {
+    SSL_set_session(session_.get(), session.get());
+  }
+  session_cache_ = std::move(cache);
+  peer_address_ = std::move(address);
+}
+
+Result<bool> TlsStream::buffer_input() {
+  const std::scoped_lock lock(mutex_);
+  if (!stream_) {
+    return make_closed_error();
+  }
+  std::array<char, 4 * kKiB> buffer{};
+  while (buffered_ciphertext_.size() < buffer.size()) {
+    ASSIGN_OR_RETURN(const size_t size_bytes, stream_->read_bytes(buffer));
+    if (size_bytes == 0) {
+      break;
+    }
+    counters_->received_bytes += size_bytes;
+    buffered_ciphertext_.append(buffer.data(), size_bytes);
+  }
+  return !buffered_ciphertext_.empty();
+}
+
 Result<std::optional<proto::Credential>> TlsStream::continue_handshake() {
   const std::scoped_lock lock(mutex_);
   if (!stream_) {
@@ -53,6 +85,9 @@ Result<std::optional<proto::Credential>> TlsStream::continue_handshake() {
     return std::nullopt;
   }
   may_have_buffered_input_ = true;
+  if (SSL_session_reused(session_.get()) == 1) {
+    PROBE("net.session_resumed");
+  }
   const X509* certificate = SSL_get0_peer_certificate(session_.get());
   if (certificate == nullptr) {
     return make_error(std::errc::permission_denied, "the peer presented no certificate");
@@ -77,6 +112,11 @@ Result<size_t> TlsStream::read_bytes(std::span<char> buffer) {
     if (!may_have_buffered_input_) {
       break;
     }
+  }
+  // The ticket precedes the peer's first frame.
+  if (session_cache_ && total_bytes != 0) {
+    std::exchange(session_cache_, nullptr)
+        ->store_session(peer_address_, *SSL_get0_session(session_.get()));
   }
   if (read_error_ && total_bytes == 0) {
     return tl::unexpected(*read_error_);
@@ -142,6 +182,11 @@ const BIO_METHOD* TlsStream::get_bio_method() {
 int TlsStream::read_ciphertext(BIO* bio, char* buffer, int capacity_bytes) {
   auto& self = *static_cast<TlsStream*>(BIO_get_data(bio));
   BIO_clear_retry_flags(bio);
+  if (std::string& buffered = self.buffered_ciphertext_; !buffered.empty()) {
+    const size_t copied_bytes = buffered.copy(buffer, static_cast<size_t>(capacity_bytes));
+    buffered.erase(0, copied_bytes).shrink_to_fit();
+    return static_cast<int>(copied_bytes);
+  }
   Result<size_t> size_bytes = self.stream_->read_bytes({buffer, buffer + capacity_bytes});
   if (!size_bytes) {
     self.read_error_ = std::move(size_bytes.error());

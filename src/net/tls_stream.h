@@ -25,6 +25,18 @@ class TlsStream {
   TlsStream(const TlsContext& context, Side side, std::unique_ptr<ByteStream> stream,
             asio::any_io_executor executor, std::shared_ptr<TrafficCounters> counters);
 
+  TlsStream(const TlsStream&) = delete;
+  TlsStream& operator=(const TlsStream&) = delete;
+  ~TlsStream();
+
+  // Offers the session that `cache` has for `address`, and stores the next one there. A resumed
+  // session has the peer's certificate, so its credential is checked like any other. Call it before
+  // the handshake of the connecting side.
+  void enable_resumption(std::shared_ptr<TlsSessionCache> cache, std::string address);
+  // Reads what has arrived, without any computation. Returns whether input is buffered. Fails if
+  // the peer has closed the stream after it.
+  [[nodiscard]] Result<bool> buffer_input();
+
   // Returns the peer's credential once the handshake is complete, and nullopt if it must wait: for
   // kWrite if has_unsent_bytes, otherwise for kRead.
   [[nodiscard]] Result<std::optional<proto::Credential>> continue_handshake();
@@ -56,6 +68,9 @@ class TlsStream {
   asio::any_io_executor executor_;
   const std::shared_ptr<TrafficCounters> counters_;
   const OpenSslPointer<SSL, SSL_free> session_;
+  std::shared_ptr<TlsSessionCache> session_cache_;  // Null once the session is stored.
+  std::string peer_address_;
+  std::string buffered_ciphertext_;  // Of buffer_input.
   std::string unsent_ciphertext_;
   bool may_have_buffered_input_ = false;  // OpenSSL may hold a whole record that it read ahead.
   std::optional<Error> read_error_;

@@ -11,7 +11,9 @@
 namespace epochfs {
 namespace {
 
-constexpr uint32_t kMaxDelayStepCount = 30;
+// The delay stays near an eighth of the time since the failure, so it adds little to an election.
+constexpr double kDelayGrowthFactor = 1.125;
+constexpr int kMaxDelayFactor = 32;
 // One attempt in this many goes to a server that is not a member, in case that all members changed.
 constexpr uint32_t kAttemptsPerFallback = 8;
 constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
@@ -20,11 +22,11 @@ constexpr int kSilentCheckCount = 8;
 
 }  // namespace
 
-LeaderSearch::LeaderSearch(Runtime& runtime, uint32_t shard_id, Duration delay_step,
+LeaderSearch::LeaderSearch(Runtime& runtime, uint32_t shard_id, Duration initial_delay,
                            Handlers handlers)
     : runtime_(runtime),
       shard_id_(shard_id),
-      delay_step_(delay_step),
+      backoff_(runtime, {initial_delay, kMaxDelayFactor * initial_delay, kDelayGrowthFactor}),
       handlers_(std::move(handlers)),
       attempt_timer_(runtime),
       watch_timer_(runtime) {
@@ -37,7 +39,7 @@ bool LeaderSearch::schedule_attempt(std::optional<uint32_t> hinted_id) {
   const ShardServers servers = handlers_.get_servers();
   const bool is_hint_usable = hinted_id && std::ranges::count(servers.member_ids, *hinted_id) != 0;
   candidate_id_ = is_hint_usable ? *hinted_id : choose_next_candidate(servers);
-  attempt_timer_.start_once(delay_step_ * std::min(failure_count_++, kMaxDelayStepCount),
+  attempt_timer_.start_once(failure_count_++ == 0 ? Duration::zero() : backoff_.take_delay(),
                             handlers_.on_attempt);
   return is_hint_usable;
 }

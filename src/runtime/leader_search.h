@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "proto/session.pb.h"
+#include "runtime/backoff.h"
 #include "runtime/runtime.h"
 #include "runtime/timer.h"
 
@@ -37,8 +38,8 @@ class LeaderSearch {
     Task on_attempt;  // The owner now tries the candidate.
   };
 
-  // Each failed attempt adds `delay_step` to the delay before the next one, up to a limit.
-  LeaderSearch(Runtime& runtime, uint32_t shard_id, Duration delay_step, Handlers handlers);
+  // The first attempt after a failure is immediate. The later ones back off from `initial_delay`.
+  LeaderSearch(Runtime& runtime, uint32_t shard_id, Duration initial_delay, Handlers handlers);
 
   // The leader, or the destination of the latest or next attempt. At first, the first member.
   [[nodiscard]] uint32_t get_candidate_id() const { return candidate_id_; }
@@ -49,7 +50,10 @@ class LeaderSearch {
   bool schedule_attempt(std::optional<uint32_t> hinted_id);
   // Cancels the scheduled attempt.
   void confirm_leader(uint32_t leader_id);
-  void reset_delay() { failure_count_ = 0; }
+  void reset_delay() {
+    failure_count_ = 0;
+    backoff_.reset_delay();
+  }
   // Call it for each request. The watch for silence ends by itself when none waits.
   void start_watching();
 
@@ -63,7 +67,7 @@ class LeaderSearch {
 
   Runtime& runtime_;
   const uint32_t shard_id_;
-  const Duration delay_step_;
+  Backoff backoff_;
   Handlers handlers_;
   uint32_t candidate_id_ = 0;
   // Of the member that was last tried without a hint. Hints do not move it, or the search could

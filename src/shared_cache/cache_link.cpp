@@ -25,7 +25,8 @@ CacheLink::CacheLink(Runtime& runtime, const RevocationSet& revocations, std::st
       options_{.address = std::move(address),
                .service_id = kCacheServiceId,
                .peer_role = peer_role,
-               .is_bulk = true} {
+               .is_bulk = true},
+      backoff_(runtime, {kMinReconnectDelay, kMaxReconnectDelay}) {
   connect_to_node();
 }
 
@@ -72,10 +73,10 @@ void CacheLink::start_reply_timer() {
 
 void CacheLink::close_connection() {
   is_connected_ = false;
-  reconnect_delay_ = runtime_.get_time() - connect_time_ > kMaxReconnectDelay
-                         ? kMinReconnectDelay
-                         : std::clamp(2 * reconnect_delay_, kMinReconnectDelay, kMaxReconnectDelay);
-  timer_.start_once(reconnect_delay_, [this] { connect_to_node(); });
+  if (runtime_.get_time() - connect_time_ > kMaxReconnectDelay) {
+    backoff_.reset_delay();
+  }
+  timer_.start_once(backoff_.take_delay(), [this] { connect_to_node(); });
   for (auto& [request_id, handler] : std::exchange(handlers_, {})) {
     runtime_.post_task(std::bind_front(std::move(handler), proto::CacheReply()));
   }

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "proto/cache.pb.h"
+#include "runtime/backoff.h"
 #include "runtime/revocation_set.h"
 #include "runtime/timer.h"
 
@@ -36,7 +37,7 @@ class CacheLink {
   std::unique_ptr<Connection> connection_;
   bool is_connected_ = false;
   TimePoint connect_time_;
-  Duration reconnect_delay_{};
+  Backoff backoff_;
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, ReplyHandler> handlers_;  // By request id.
   Timer timer_{runtime_};                      // For a reply, or for the next connection.

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/probe.h"
 #include "net/test_network.h"
 #include "proto/message.pb.h"
 
@@ -132,6 +133,29 @@ TEST_P(ConnectionTest, RevokedServerLosesItsConnectionsAndGetsNoNewOne) {
   EXPECT_THAT(other.connect(options).errors.wait_for_value().message, HasSubstr("is revoked"));
   EXPECT_THAT(server.connect(reverse_options).errors.wait_for_value().message,
               HasSubstr("is revoked"));
+}
+
+TEST_P(ConnectionTest, ResumedSessionHasTheCredentialAndBypassesNoRevocation) {
+  TestNode other(network.make_node_options("other", proto::ROLE_SERVER));
+  const auto& resumption_count = get_probe_counter("net.session_resumed");  // Counts both sides.
+  const uint64_t initial_count = resumption_count;
+  for (uint64_t index = 0; index < 3; ++index) {
+    TestEndpoint& outgoing = other.connect(options);
+    TestEndpoint& incoming = server.wait_for_connection();
+    incoming.send_message({});
+    outgoing.messages.wait_for_value();
+    EXPECT_EQ(resumption_count, initial_count + (2 * index));
+    EXPECT_EQ(incoming.get_peer_credential().name(), "other");
+    EXPECT_EQ(outgoing.get_peer_credential().name(), "server");
+    outgoing.close_connection();
+    incoming.errors.wait_for_value();
+  }
+
+  proto::CredentialRevocations revocations;
+  revocations.add_credential_ids(other.get_node().get_credential().credential_id());
+  server.get_node().add_revocations(revocations);
+  EXPECT_THAT(other.connect(options).errors.wait_for_value().message, HasSubstr("is revoked"));
+  EXPECT_EQ(resumption_count, initial_count + 6);
 }
 
 TEST_P(ConnectionTest, PeerOfAnotherAuthorityIsRejected) {

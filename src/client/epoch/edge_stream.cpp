@@ -15,7 +15,6 @@ namespace {
 
 constexpr uint64_t kWindowBytes = 32 * kMiB;
 constexpr uint64_t kAppendBytes = 512 * kKiB;
-constexpr Duration kReconnectDelay = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -147,6 +146,7 @@ void EdgeStream::receive_message(const proto::Message& message) {
     disk_id_ = message.edge_progress().disk_id();
     sent_sequence_ = sequence;
     is_failure_logged_ = false;
+    backoff_.reset_delay();
   }
   durable_sequence_ = sequence;
   for (; !appends_.empty() && appends_.front().last_sequence <= sequence; appends_.pop_front()) {
@@ -161,7 +161,7 @@ void EdgeStream::handle_failure(const std::string& error) {
   connection_.reset();
   appends_.clear();
   unacknowledged_bytes_ = 0;
-  reconnect_timer_.start_once(kReconnectDelay, [this] { connect_to_edge(); });
+  reconnect_timer_.start_once(backoff_.take_delay(), [this] { connect_to_edge(); });
   if (!std::exchange(is_failure_logged_, true)) {
     spdlog::warn("cannot use the edge at address={}: {}", address_, error);
   }

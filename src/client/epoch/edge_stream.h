@@ -10,6 +10,7 @@
 #include "client/epoch/backlog.h"
 #include "client/link/session_lease.h"
 #include "client/session_context.h"
+#include "runtime/backoff.h"
 #include "runtime/timer.h"
 
 namespace epochfs::client {
@@ -66,6 +67,7 @@ class EdgeStream {
   std::deque<Append> appends_;  // Not acknowledged yet.
   uint64_t unacknowledged_bytes_ = 0;
   bool is_failure_logged_ = false;
+  Backoff backoff_{context_.runtime, {std::chrono::milliseconds(250), std::chrono::seconds(1)}};
   Timer reconnect_timer_;
   Lifetime lifetime_;
 };

@@ -16,7 +16,7 @@
 namespace epochfs::client {
 namespace {
 
-constexpr Duration kReconnectDelayStep = std::chrono::milliseconds(10);
+constexpr Duration kInitialReconnectDelay = std::chrono::milliseconds(25);
 // The control connection detects a lost server. On a saturated link a bulk connection is silent for
 // seconds while TCP retransmits, and a reconnection would send every batch in flight again.
 constexpr Duration kBulkIdleTimeout = std::chrono::seconds(20);
@@ -64,7 +64,7 @@ ShardLinkOptions make_bootstrap_options(std::vector<std::string> server_addresse
 ShardLink::ShardLink(Runtime& runtime, ShardLinkOptions options)
     : runtime_(runtime),
       options_(std::move(options)),
-      search_(runtime, options_.shard_id, kReconnectDelayStep, make_search_handlers()) {
+      search_(runtime, options_.shard_id, kInitialReconnectDelay, make_search_handlers()) {
   connect_to_candidate();
 }
 

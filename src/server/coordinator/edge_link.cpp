@@ -8,8 +8,6 @@
 namespace epochfs::server {
 namespace {
 
-constexpr Duration kMinRetryDelay = std::chrono::milliseconds(50);
-constexpr Duration kMaxRetryDelay = std::chrono::seconds(1);
 constexpr Duration kProgressCheckInterval = std::chrono::milliseconds(500);
 // More than a handshake, and than the keepalives of several minutes.
 constexpr uint64_t kMinProgressBytes = 16 * kKiB;
@@ -87,7 +85,7 @@ void EdgeLink::handle_message(proto::Message message) {
     handle_failure();
     return;
   }
-  retry_delay_ = {};
+  backoff_.reset_delay();
   if (std::exchange(is_probing_, false)) {
     PROBE("coordinator.edge_transfer_queued");
     record_progress();
@@ -109,8 +107,7 @@ void EdgeLink::handle_failure() {
   progress_bytes_ = 0;
   has_failed_ = true;
   if (is_waiting()) {
-    retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
-    retry_timer_.start_once(retry_delay_, [this] { send_messages(); });
+    retry_timer_.start_once(backoff_.take_delay(), [this] { send_messages(); });
   }
 }
 

@@ -10,6 +10,7 @@
 
 #include "proto/edge.pb.h"
 #include "proto/message.pb.h"
+#include "runtime/backoff.h"
 #include "runtime/revocation_set.h"
 #include "runtime/runtime.h"
 #include "runtime/timer.h"
@@ -64,7 +65,7 @@ class EdgeLink {
   std::unique_ptr<Connection> connection_;
   std::vector<proto::Message> messages_;
   ReplyHandler on_reply_;
-  Duration retry_delay_{};
+  Backoff backoff_{runtime_, {std::chrono::milliseconds(50), std::chrono::seconds(1)}};
   Timer retry_timer_;
   uint64_t credential_id_ = 0;
   TimePoint progress_time_;

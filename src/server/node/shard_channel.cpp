@@ -10,7 +10,7 @@ namespace epochfs::server {
 namespace {
 
 constexpr Duration kHelloTimeout = std::chrono::seconds(1);
-constexpr Duration kRetryDelayStep = std::chrono::milliseconds(5);
+constexpr Duration kInitialRetryDelay = std::chrono::milliseconds(10);
 // Longer than a failover, so that no follower relays to a leader that has died.
 constexpr Duration kRelayDelay = std::chrono::seconds(3);
 
@@ -23,7 +23,7 @@ ShardChannel::ShardChannel(Runtime& runtime, const proto::ClusterMap& cluster_ma
       shard_id_(shard_id),
       handlers_(std::move(handlers)),
       hello_timer_(runtime),
-      search_(runtime, shard_id, kRetryDelayStep, make_search_handlers()) {}
+      search_(runtime, shard_id, kInitialRetryDelay, make_search_handlers()) {}
 
 void ShardChannel::send_request(uint64_t request_id, proto::PeerRequest request) {
   auto message = std::make_shared<proto::Message>();
