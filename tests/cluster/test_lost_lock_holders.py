@@ -1,5 +1,6 @@
 """Only the holders of a lost lock get errors, although other processes have its file open."""
 
+import ctypes
 import errno
 import fcntl
 import mmap
@@ -9,6 +10,7 @@ import socket
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
@@ -176,6 +178,22 @@ def test_a_descriptor_on_another_mount_makes_no_holder(start_cluster):
     mount, other_mount = start_cluster(**CLUSTER_OPTIONS).mounts
     with lose_inherited_lock(mount, other_mount), open(other_mount / "lock"):
         (mount / "directory").mkdir()
+    assert (other_mount / "directory").is_dir()
+
+
+@pytest.mark.skipif(
+    tuple(map(int, os.uname().release.split(".")[:2])) < (6, 9), reason="needs PIDFD_THREAD"
+)
+def test_another_descriptor_in_a_private_table_makes_no_holder(start_cluster):
+    def create_directory():
+        clone_files_flag = 0x400
+        assert ctypes.CDLL(None).unshare(clone_files_flag) == 0
+        with open(mount / "lock"):
+            (mount / "directory").mkdir()
+
+    mount, other_mount = start_cluster(**CLUSTER_OPTIONS).mounts
+    with lose_inherited_lock(mount, other_mount), ThreadPoolExecutor(1) as executor:
+        executor.submit(create_directory).result()
     assert (other_mount / "directory").is_dir()
 
 

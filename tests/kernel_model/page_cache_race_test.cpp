@@ -111,7 +111,7 @@ class PageCacheRace : public testing::TestWithParam<int> {
       get_scheduler().wait_until("load", [&] { return *is_finished; });
     });
     start_thread(load_delay, [=, this](Thread&) {
-      EXPECT_TRUE(access_mapping(file_, offset / kPageBytes, /*is_store=*/false));
+      EXPECT_TRUE(read_page(file_.handle, offset / kPageBytes));
       *is_finished = true;
     });
   }
@@ -971,6 +971,21 @@ TEST_P(PageCacheRace, AFaultSucceedsAfterATruncationWhoseReturnWasNotObserved) {
   EXPECT_TRUE(fault_after_unobserved_truncation());
 }
 
+// The second part of an extending write sleeps on the fill, and the kernel ignores each smaller
+// size until that write returns.
+TEST_P(PageCacheRace, AReadBeyondAShrunkEndSucceedsBesideAnExtendingWrite) {
+  Inode& inode = file_.get_inode();
+  inode.is_size_unstable = true;
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = kPageBytes}));
+  const uint64_t refusal_count = get_probe_counter("fuse.fill_at_ignored_size");
+  bool is_filled = false;
+  start_thread(0ms, [&](Thread&) { is_filled = read_page(file_.handle, 1).has_value(); });
+  join_threads();
+  inode.is_size_unstable = false;
+  EXPECT_GT(get_probe_counter("fuse.fill_at_ignored_size"), refusal_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_filled) << "bug 24", "bug 24");
+}
+
 TEST_P(PageCacheRace, ALoadDoesNotShowAKilledCachedWrite) {
   kill_cached_write();
   char value = 0;
@@ -1001,6 +1016,19 @@ TEST_P(PageCacheRace, ARecallAdmitsAFillOnWhichTheHolderOfTheInodeLockSleeps) {
   ASSERT_OK(remote_.write_file("/d/file", 0, "b"));
   join_threads();
   EXPECT_EQ(get_probe_counter("fuse.lock_holder_probed"), probe_count);
+}
+
+TEST_P(PageCacheRace, AFillOfAFileWithoutCachedWritersScansNoThreads) {
+  start_thread(0ms, [&](Thread&) {
+    unmap_file(file_);
+    file_ = open_file(mount_.get_machine(), "d/file", O_RDWR | O_APPEND).value();
+  });
+  join_threads();
+  extend_on_other_mount();
+  const uint64_t scan_count = get_probe_counter("fuse.killed_write_scan");
+  lock_inode_until_load(1ms, 0);
+  join_threads();
+  EXPECT_EQ(get_probe_counter("fuse.killed_write_scan"), scan_count);
 }
 
 TEST_P(PageCacheRace, AKilledSubmissionForAnotherFileFailsNoFill) {

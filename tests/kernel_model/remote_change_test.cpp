@@ -6,13 +6,13 @@
 
 #include <algorithm>
 #include <chrono>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "client/client_fixture.h"
 #include "kernel_model/linux/dentry_cache.h"
 #include "kernel_model/linux/file_calls.h"
+#include "kernel_model/linux/page_cache.h"
 #include "kernel_model/linux/path_calls.h"
 #include "kernel_model/simulated_mount.h"
 
@@ -56,13 +56,43 @@ class RemoteChange : public testing::TestWithParam<int> {
   SimulatedCluster cluster_{{.wan_link = {.latency = 100us}}};
   TestClient& remote_ = add_writer(cluster_, "/d");
   History history_;
-  SimulatedMount mount_{
-      cluster_, 0, {.kernel_version = GetParam(), .reclaim_interval = 10s}, history_};
+  SimulatedMount mount_{cluster_,
+                        0,
+                        {.kernel_version = GetParam(),
+                         .scheduler = {.refresh_stall_percent = 100},
+                         .reclaim_interval = 10s},
+                        history_};
   Machine& machine_ = mount_.get_machine();
   std::vector<DentryPointer> dentries_;
   File file_;
   bool is_thread_running_ = false;
 };
+
+// The fault has passed its check of the size. The update's truncation sleeps on its fill, which
+// gets the lease only after the next extension.
+TEST_P(RemoteChange, ALoadOfTheLastPageSucceedsBesideAShrinkAndAnExtension) {
+  ASSERT_OK(remote_.create_file("/d/file", "aaa"));
+  start_thread([&] { file_ = open_file(machine_, "d/file", O_RDONLY).value(); });
+  join_thread();
+  std::errc code{};
+  start_thread([&] {
+    const PagePointer locked_page = grab_page(file_.get_inode(), 0);
+    machine_.scheduler.wait_until("shrink",
+                                  [&] { return file_.get_inode().get_size_bytes() == 1; });
+    locked_page->is_locked = false;  // read_page locks it again before another thread runs.
+    const Result<PagePointer> page = read_page(file_.handle, 0);
+    code = page ? std::errc{} : page.error().code;
+  });
+  const InodeId file_id = file_.get_inode().id;
+  remote_.get_process().start_timer(100ms, [&] {
+    remote_.get_client().run_operation([file_id](client::Operation& operation) {
+      std::ignore = operation.set_attributes(file_id, {.size_bytes = 2});
+    });
+  });
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 1}));
+  join_thread();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(code, std::errc::io_error) << "bug 24", "bug 24");
+}
 
 // d_invalidate unhashes a dentry whose revalidation fails, and detaches the mounts beneath it.
 TEST_P(RemoteChange, AnUpdateBeneathTwoRotationsInvalidatesNoDentry) {

@@ -80,6 +80,7 @@ Result<void> Coherence::follow_killed_write(Request& fill) {
   const uint64_t raise_sequence = state->second.raise_sequence;
   if (std::exchange(fill.scanned_raise_sequence, raise_sequence) != raise_sequence) {
     const auto thread_ids = std::make_shared<std::vector<pid_t>>();
+    PROBE("fuse.killed_write_scan");
     fill.is_scanning_threads = true;
     kernel_.run_inspection(
         [thread_ids, inode_id] {

@@ -11,6 +11,8 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <functional>
+#include <iterator>
 #include <string>
 #include <utility>
 
@@ -36,8 +38,11 @@ bool may_be_mount_of_device(pid_t process_id, std::string_view mount_id, dev_t d
   return true;
 }
 
-FileDescriptor duplicate_descriptor(pid_t process_id, int descriptor) {
-  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
+// Before Linux 6.9 it fails for each thread but the main one.
+FileDescriptor duplicate_descriptor(pid_t process_id, pid_t thread_id, int descriptor) {
+  constexpr int kThreadFlag = O_EXCL;  // PIDFD_THREAD.
+  const FileDescriptor process(static_cast<int>(
+      syscall(SYS_pidfd_open, thread_id, thread_id == process_id ? 0 : kThreadFlag)));
   return FileDescriptor(
       process.is_valid() ? static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0))
                          : -1);
@@ -105,10 +110,11 @@ std::optional<std::map<InodeId, std::vector<int>>> list_thread_descriptors(
   return descriptors;
 }
 
-std::optional<std::vector<int>> list_descriptors(pid_t process_id, const MountedFile& file) {
-  DescriptorScan scan{process_id, file.device_number, {{file.inode_id, std::nullopt}}};
-  scan_descriptors(scan);
-  return scan.descriptors.at(file.inode_id);
+std::optional<std::vector<int>> list_descriptors(pid_t thread_id, const MountedFile& file) {
+  const DescriptorScan scan{thread_id, file.device_number, {{file.inode_id, std::nullopt}}};
+  size_t entry_budget = SIZE_MAX;
+  auto table = list_thread_descriptors(thread_id, scan, entry_budget);
+  return table ? std::optional((*table)[file.inode_id]) : std::nullopt;
 }
 
 }  // namespace
@@ -124,7 +130,7 @@ bool scan_descriptors(DescriptorScan& scan, size_t entry_budget) {
       if (thread_id == thread_ids.front()) {
         descriptors = table ? std::optional((*table)[inode_id]) : std::nullopt;
       } else if (descriptors && (!table || table->contains(inode_id))) {
-        descriptors->push_back(-1);  // No probe can duplicate or exclude it.
+        descriptors->push_back(-1);  // It is in another table.
       }
     }
   }
@@ -133,11 +139,13 @@ bool scan_descriptors(DescriptorScan& scan, size_t entry_budget) {
 
 std::vector<FileDescriptor> probe_candidates(HandleCandidates& candidates) {
   std::vector<FileDescriptor> duplicates;
-  const auto has_other_handle = [&](int descriptor) {
-    FileDescriptor owner = duplicate_descriptor(candidates.process_id, descriptor);
+  const auto has_other_handle = [&](pid_t thread_id, int descriptor) {
+    FileDescriptor owner = duplicate_descriptor(candidates.process_id, thread_id, descriptor);
     if (!owner.is_valid()) {
-      const auto open_descriptors = list_descriptors(candidates.process_id, candidates.file);
-      return open_descriptors && std::ranges::count(*open_descriptors, descriptor) == 0;
+      // If the thread has exited, another one may still use its table.
+      const auto open_descriptors = list_descriptors(thread_id, candidates.file);
+      return open_descriptors && std::ranges::count(*open_descriptors, descriptor) == 0 &&
+             has_address_space(thread_id);
     }
     const int duplicate = duplicates.emplace_back(std::move(owner)).get();
     // The process may have reused the number for a file of another file system.
@@ -147,9 +155,16 @@ std::vector<FileDescriptor> probe_candidates(HandleCandidates& candidates) {
     }
     return ioctl(duplicate, kCompareHandleCommand, candidates.file_handle) == 0;
   };
-  candidates.descriptors = list_descriptors(candidates.process_id, candidates.file);
-  if (candidates.descriptors) {
-    std::erase_if(*candidates.descriptors, has_other_handle);
+  std::vector<int>& remaining = candidates.descriptors.emplace();
+  size_t entry_budget = SIZE_MAX;
+  for (const pid_t thread_id : list_table_owners(candidates.process_id, entry_budget)) {
+    const auto descriptors = list_descriptors(thread_id, candidates.file);
+    if (!descriptors) {
+      candidates.descriptors.reset();
+      break;
+    }
+    std::ranges::remove_copy_if(*descriptors, std::back_inserter(remaining),
+                                std::bind_front(has_other_handle, thread_id));
   }
   return duplicates;
 }

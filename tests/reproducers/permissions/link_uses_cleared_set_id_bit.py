@@ -5,6 +5,7 @@ Trigger: no fault, one mount, fs.protected_hardlinks=1. A user writes to another
 Expected: as on ext4, the link succeeds.
 With --control, a `stat` precedes the link.
 With --descriptor, the source of the link is an O_PATH descriptor.
+With --cached, the write uses the page cache. With --extend, it extends the file.
 """
 
 import os
@@ -20,8 +21,8 @@ def write_and_link(path):
     source_path = path
     if "--descriptor" in sys.argv:
         source_path = f"/proc/self/fd/{os.open(path, os.O_PATH)}"
-    descriptor = os.open(path, os.O_WRONLY)
-    os.write(descriptor, b"new")
+    descriptor = os.open(path, os.O_RDWR if "--cached" in sys.argv else os.O_WRONLY)
+    os.write(descriptor, b"longer" if "--extend" in sys.argv else b"new")
     os.close(descriptor)
     if IS_CONTROL:
         os.stat(path)
