@@ -9,7 +9,7 @@ otherwise, the commit was 1f7497d. Only the fix of bug 905, in `admin export`, c
 | The same for 33 minutes, seeds 6100 to 6103, at e881483 without 4dea199 | All passed, with 303,221 mutations. |
 | The same for 21 minutes, seeds 6200 to 6203 | All passed, with 236,911 mutations. |
 | `simulate 7200000000 20000` | One seed failed; see below. |
-| `simulate_mounts 7200000000 20000` | Five seeds failed, and were not traced: `ESTALE` of an `open` in 7200005288, and `EIO` of a load in 7200013102, 7200016524, 7200016540 and 7200017211. |
+| `simulate_mounts 7200000000 20000` | Five seeds failed, and were traced later (the first to a hidden caller, the others to [bug 24](bugs/bug-024-shrink-then-growth.md)): `ESTALE` of an `open` in 7200005288, and `EIO` of a load in 7200013102, 7200016524, 7200016540 and 7200017211. |
 | pjdfstest | All 8,827 checks passed. |
 | fsx and fsstress, as in docs/posix.md | 88,554 and 114,597 operations, without a mismatch, `EIO` or `ESTALE`. `fsck` was clean. Three runs at 2d2b3ca failed; the two with logs had filled their file system, and a larger one passed. |
 | The record of an independent tester (a model): 477,674 calls and 65 faults | It failed, because two writes of large files took 33 and 35 s against its limit of 30 s. It found no loss or wrong answer beyond documented errors and bugs 52, 66, 70 and 72. |

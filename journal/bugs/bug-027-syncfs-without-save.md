@@ -1,6 +1,6 @@
 # Bug 27: `syncfs` before Linux 6.18, and `sync` without root, did not save
 
-Status: partly fixed.
+Status: fixed.
 
 ## Found by
 
@@ -78,3 +78,8 @@ edges that ends the folding of epochs early. `syncfs` then cannot be killed; see
 
 By the code, before Linux 6.18 only the first `syncfs` after the death of the daemon fails. Later ones find
 the page clean, and succeed.
+
+## Resolution
+
+Every daemon is now root, so `sync=always` attaches a block device too, and the kernel sends it SYNCFS.
+`test_syncfs_with_sync_always_waits_for_the_save_of_a_mapped_store` was a strict expected failure, and passes.

@@ -1,6 +1,6 @@
 # Bug 52: `sendfile` and page faults stop at the old size
 
-Status: partly fixed.
+Status: a limit of FUSE.
 
 Found by an independent tester (a model).
 
@@ -48,3 +48,9 @@ expected failure for `O_RDWR`. `tests/participant/watch_test.cpp` covers the sha
 While another mount has a file open, each append or truncation takes three round trips, and a cut watcher delays one of
 them until its expiry. In a cut office such an append waits. That is 140 ms at a round trip of 40 ms, for each request of a
 `write`. The kernel splits a cached `write` from untouched memory at each page, and 3 MiB then took 68 s at 10 ms. Other files stay local. The records need format version 3.
+
+## Kernel source (6.12.124)
+
+`filemap_splice_read` and `filemap_fault` (mm/filemap.c) compare with `i_size` before any request. A mount whose lease has ended cannot learn the size,
+and the writer cannot wait for it for ever. Of the notifications in `fuse_notify` (fs/fuse/dev.c), only STORE changes that size, and only upwards. A smaller
+one needs a reply, after which `truncate_inode_pages_range` sleeps on the partial page and zeroes it. Bug 411 was the failed attempt to do that without a lease.

@@ -1,6 +1,6 @@
 # Bug 65: a descriptor's offset is wrong after an append
 
-Status: partly fixed.
+Status: a limit of FUSE.
 
 Found by an independent tester (a model).
 
@@ -41,3 +41,8 @@ A deliberate write at exactly that offset also fails if it follows `lseek`, uses
 An append during which another mount appends. `generic_write_checks` sets the offset before any request,
 and the kernel adds only the count of the reply. Failing the call would refuse ordinary logging from two
 mounts. A case of that test is an expected failure.
+
+## Kernel source (6.12.124)
+
+`generic_write_checks_count` (fs/read_write.c) sets `ki_pos` from `i_size`. `fuse_direct_write_iter` sends no request before it, and
+`fuse_direct_io` adds only the count in the reply. `fuse_cache_write_iter` requests the size only with `writeback_cache`, where the kernel ignores it.

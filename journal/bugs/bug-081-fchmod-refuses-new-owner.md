@@ -1,6 +1,6 @@
 # Bug 81: `fchmod` refuses the owner that another mount has set
 
-Status: partly fixed.
+Status: a limit of FUSE.
 
 Found by an independent tester (a model).
 
@@ -33,3 +33,9 @@ is an expected failure.
 ## Cost
 
 A `chown` of a file that is open elsewhere, or of a directory that another kernel knows, takes four or more round trips.
+
+## Kernel source (6.12.124)
+
+`fuse_do_setattr` (fs/fuse/dir.c) calls `setattr_prepare` (fs/attr.c) first, which checks `i_uid` without a request. Only a mount without
+`default_permissions` skips that, and then cached path walks check nothing. No notification sets an owner, and an expired mount cannot learn it.
+For `O_PATH` descriptors and special files, the rejected watch of every known file would work, so that part is a trade-off.

@@ -1,6 +1,6 @@
 # Bug 108: callers outside the daemon's PID namespace stall in a shared directory
 
-Status: partly fixed.
+Status: unreachable.
 
 An independent tester (a model) showed it. Creates and unlinks stall for 19 s, despite `SIGKILL`.
 
@@ -30,3 +30,8 @@ A later tester (a model) confirmed the stall for renames of one directory on two
 own lookups give names a timeout, and `start_watcher_wait` raises a fence for stale names even if none has a timeout. Removing the
 first cause alone failed: 3 of 3 runs still stalled. The second fence was left, because it also keeps lookups away from the dentry
 that the waiting `rename` is about to move.
+
+## Resolution
+
+What remained needs a hidden caller or a daemon without root. Both are [refused](../root-only-daemon.md), and
+`tests/cluster/test_refused_callers.py` replaces the tests that used them. `EACCES` ends such a call at once.

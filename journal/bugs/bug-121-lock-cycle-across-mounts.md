@@ -1,6 +1,6 @@
 # Bug 121: a cycle of `fcntl` locks across mounts blocks without `EDEADLK`
 
-Status: partly fixed.
+Status: unreachable.
 
 ## Found by
 
@@ -38,3 +38,7 @@ the daemon cannot inspect.
 
 Two small requests per second for each such wait. `LockRequest` and `LockRecall` have a new field, which older
 mounts ignore.
+
+## Resolution
+
+Hidden callers are [refused](../root-only-daemon.md), and the servers accept no mount before 0.3.0.

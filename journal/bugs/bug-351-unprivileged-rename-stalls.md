@@ -1,6 +1,6 @@
 # Bug 351: without root, a `rename` between shared directories stalls for 20 s
 
-Status: partly fixed.
+Status: unreachable.
 
 An independent tester (a model) found it with a maildir on three mounts.
 
@@ -21,3 +21,8 @@ while it waits for another directory's, without a request. A call that passed th
 ## Cost
 
 The wait of 1 s above.
+
+## Resolution
+
+What remained needs a hidden caller or a daemon without root. Both are [refused](../root-only-daemon.md), and
+`tests/cluster/test_refused_callers.py` replaces the tests that used them.

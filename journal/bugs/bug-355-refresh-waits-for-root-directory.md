@@ -1,6 +1,6 @@
 # Bug 355: a read waits for a cut office that has only changed the root directory
 
-Status: partly fixed.
+Status: unreachable.
 
 Found by an independent tester (a model).
 
@@ -31,3 +31,8 @@ which would otherwise hang as in bug 117.
 ## Cost
 
 None.
+
+## Resolution
+
+What remained needs a hidden caller or a daemon without root. Both are [refused](../root-only-daemon.md), and
+`tests/cluster/test_refused_callers.py` replaces the tests that used them.

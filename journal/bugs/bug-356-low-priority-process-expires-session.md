@@ -30,3 +30,9 @@ a stall of 8 s, before any expiry, and lets all calls return. A thread that is p
 ## Cost
 
 The daemon preempts such a thread every 100 ms.
+
+## Since the daemon needs root
+
+Only the thread that is preempted inside a system call remains, and it has no script. The kernel applies a reply in the caller's thread, after
+`request_wait_answer` (fs/fuse/dev.c), and reports nothing. So no daemon can avoid the wait for a thread that has a reply. The wait for an
+unrelated thread is not a limit of the kernel: it comes from `run_after_all_threads`, which proves that a resize is stalled.

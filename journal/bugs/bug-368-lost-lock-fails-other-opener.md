@@ -1,6 +1,6 @@
 # Bug 368: a process that held no lock gets `EIO` after the holder has closed its file
 
-Status: partly fixed.
+Status: fixed from Linux 6.9 on.
 
 ## Found by
 
@@ -46,3 +46,9 @@ scripts of bugs 58, 510 and 514. `test_only_the_descriptor_of_a_lost_lock_makes_
 ## Cost
 
 While a descriptor with a lost lock is open, each change by a suspected process takes two more requests.
+
+## Resolution
+
+A daemon that may not trace is [refused](../root-only-daemon.md). A thread with its own descriptor table still counted as a holder, because
+`pidfd_getfd` reached only the table of the main thread. The probe now opens each table's thread with `PIDFD_THREAD`, which Linux 6.9 added.
+Older kernels cannot duplicate such a descriptor. `test_another_descriptor_in_a_private_table_makes_no_holder` failed before, and passes.

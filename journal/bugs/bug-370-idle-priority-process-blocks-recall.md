@@ -1,6 +1,6 @@
 # Bug 370: an idle-priority process that used the mount blocks a recall
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -33,3 +33,7 @@ With `--unprivileged` alone it is an expected failure that depends on the load.
 ## Cost
 
 Without root, up to five inspections of recent callers per second. Not timed.
+
+## Resolution
+
+A daemon without root is [refused](../root-only-daemon.md). A thread that is preempted inside a system call is part of bug 356.

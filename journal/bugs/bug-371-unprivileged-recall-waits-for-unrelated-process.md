@@ -1,6 +1,6 @@
 # Bug 371: without root, long system calls elsewhere block a recall
 
-Status: open.
+Status: unreachable.
 
 Found by an independent tester (a model).
 
@@ -21,3 +21,8 @@ its call. A limit on CPU time is no proof; see bug 95.
 ## Tests
 
 `tests/reproducers/mount/unprivileged_recall_waits_for_unrelated_process.py` is an expected failure.
+
+## Resolution
+
+What remained needs a hidden caller or a daemon without root. Both are [refused](../root-only-daemon.md), and
+`tests/cluster/test_refused_callers.py` replaces the tests that used them.

@@ -1,6 +1,6 @@
 # Bug 372: an idle-priority process blocks a local `chmod`
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -21,3 +21,7 @@ The fix without root, the remaining case and the variants of the script are thos
 ## Cost
 
 That of bug 370.
+
+## Resolution
+
+A daemon without root is [refused](../root-only-daemon.md). A thread that is preempted inside a system call is part of bug 356.

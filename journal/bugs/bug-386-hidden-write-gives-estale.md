@@ -1,6 +1,6 @@
 # Bug 386: a plain write of an untraceable caller fails with `ESTALE`
 
-Status: open.
+Status: unreachable.
 
 Found by an independent tester (a model).
 
@@ -24,3 +24,8 @@ size, which no record keeps.
 ## Cost
 
 The write has no effect, and its repetition succeeds unless the size changes again.
+
+## Resolution
+
+What remained needs a hidden caller or a daemon without root. Both are [refused](../root-only-daemon.md), and
+`tests/cluster/test_refused_callers.py` replaces the tests that used them.

@@ -1,6 +1,6 @@
 # Bug 397: a restricted mount misses an append after a `chmod` or rename
 
-Status: partly fixed.
+Status: a limit of FUSE and P3.
 
 Found by an independent tester (a model).
 
@@ -30,3 +30,8 @@ A size that a closed ancestor has withheld arrives up to a second after that anc
 ## Cost
 
 One request per second for each open file that was resized beneath a closed ancestor.
+
+## Kernel source (6.12.124)
+
+P3 forbids sending the size while the ancestor is closed, and the kernel then uses `i_size` without a request; see bugs 52 and 65.
+The delay after the ancestor is opened is not a limit of the kernel. To remove it, each `chmod` would have to wait for the watchers of all files beneath it, which was not tried.

@@ -1,6 +1,6 @@
 # Bug 401: a read gets EIO after a truncation from another PID namespace
 
-Status: partly fixed.
+Status: unreachable.
 
 ## Found
 
@@ -43,3 +43,8 @@ pages, and `fuse_get_req` gives all such threads the id 0, so no later request p
 returned. A wrong guess would leave zeroed pages in the cache, so the error stays.
 
 Without root, the error beside a stalled refresh stays too.
+
+## Resolution
+
+What remained needs a hidden caller or a daemon without root. Both are [refused](../root-only-daemon.md), and
+`tests/cluster/test_refused_callers.py` replaces the tests that used them.

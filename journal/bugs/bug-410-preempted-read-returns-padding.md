@@ -1,6 +1,6 @@
 # Bug 410: a preempted `read` returns zeros for another mount's append
 
-Status: open.
+Status: a limit of FUSE.
 
 The developers (models) recorded it as a limit in `docs/posix.md`.
 
@@ -23,3 +23,8 @@ it raises a size. Each append would wait for that, and a starved thread can dela
 ## Tests
 
 `PageCacheRace.AReadThatIsPreemptedDuringAnExtensionReturnsNoPadding` in `tests/kernel_model` is an expected failure.
+
+## Kernel source (6.12.124)
+
+`filemap_read` (mm/filemap.c) calls `filemap_get_pages`, then `i_size_read`, and then copies. It holds only a reference to the folio, so an
+invalidation does not wait for it, and it sends no request by which a daemon could know the reader.

@@ -40,3 +40,8 @@ is its expected failure.
 By the code, a rollback is still accepted if its untraceable thread is preempted between reading the size and
 sending the request, while another mount appends and a second local call confirms the new size. No test
 reaches that: the kernel model has no `O_DIRECT`.
+
+## Since the daemon needs root
+
+Hidden callers are [refused](../root-only-daemon.md), and their test is deleted. By the code, `resolve_truncation_size` still cannot identify an
+`IORING_OP_FTRUNCATE`, which can therefore get the same `ESTALE`. That was not run.

@@ -1,6 +1,6 @@
 # Bug 521: under a separate lock file, a write overwrites another mount's record
 
-Status: partly fixed.
+Status: a limit of FUSE and P3.
 
 Found by an independent tester (a model).
 
@@ -35,3 +35,8 @@ with `ESTALE`. `test_append_follows_a_remote_append_below_a_reopened_ancestor` i
 ## Cost
 
 Such a writer loses its exclusive lease on the ancestor, and needs a round trip to pin it again.
+
+## Kernel source (6.12.124)
+
+P3 forbids sending the size while the ancestor is closed, and the kernel then uses `i_size` without a request; see bugs 52 and 65.
+The delay after the ancestor is opened is not a limit of the kernel. To remove it, each `chmod` would have to wait for the watchers of all files beneath it, which was not tried.

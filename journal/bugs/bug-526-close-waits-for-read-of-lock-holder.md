@@ -1,6 +1,6 @@
 # Bug 526: a child's `close` waits for a read of its parent, which holds a lock
 
-Status: partly fixed.
+Status: unreachable.
 
 ## Found by
 
@@ -34,3 +34,8 @@ passes. Its hidden case is an expected failure.
 ## Cost
 
 None.
+
+## Resolution
+
+What remained needs a hidden caller or a daemon without root. Both are [refused](../root-only-daemon.md), and
+`tests/cluster/test_refused_callers.py` replaces the tests that used them.

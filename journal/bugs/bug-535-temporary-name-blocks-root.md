@@ -1,6 +1,6 @@
 # Bug 535: a temporary name blocks the root of a mount without root
 
-Status: partly fixed.
+Status: unreachable.
 
 Found by an independent tester (a model).
 
@@ -36,3 +36,8 @@ pauses of 1 s.
 ## Cost
 
 One dentry and one inode in the kernel.
+
+## Resolution
+
+What remained needs a hidden caller or a daemon without root. Both are [refused](../root-only-daemon.md), and
+`tests/cluster/test_refused_callers.py` replaces the tests that used them.

@@ -1,6 +1,6 @@
 # Bug 537: a `stat` beside another returns an old change time
 
-Status: open.
+Status: a limit of FUSE.
 
 Found by the test suite.
 
@@ -29,3 +29,8 @@ Two methods would be right. The kernel could cache no attributes, which costs a 
 14840dc. One old time among its 1,000 changes is an expected failure, and a second one fails the test.
 At a load average of
 about 200, one run had two. `tests/reproducers/mount/stat_beside_another_returns_old_time.py` shows it about once in 100,000 changes.
+
+## Kernel source (6.12.124)
+
+`fuse_change_attributes_common` (fs/fuse/inode.c) clears `inval_mask` and sets `i_time` before it stores the mode, owner and times.
+`fuse_update_get_attr` (fs/fuse/dir.c) tests those two and calls `generic_fillattr` without `fi->lock`. Only a daemon that lets the kernel cache no attributes avoids that.

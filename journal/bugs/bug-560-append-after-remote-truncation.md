@@ -1,6 +1,6 @@
 # Bug 560: an append after another mount's truncation leaves a wrong offset
 
-Status: partly fixed.
+Status: a limit of FUSE.
 
 Found by an independent tester (a model).
 
@@ -33,3 +33,7 @@ position.
 
 A `splice`, or a fault in a read-only mapping, that starts during the kernel's truncation can get the `EIO` of bug 24, if the file
 grows again before its lease arrives.
+
+## Kernel source (6.12.124)
+
+The append takes its offset as in bug 65, from a size that no notification can lower; see bug 52 and the failed attempt of bug 411.

@@ -1,6 +1,6 @@
 # Bug 582: reads of an unreachable file fail after another mount's truncation
 
-Status: open.
+Status: unreachable.
 
 Found by an independent tester (a model).
 
@@ -26,3 +26,8 @@ inode, so the change was undone in favor of the error.
 ## Cost
 
 Those reads fail until the last `close` of the file.
+
+## Resolution
+
+A daemon without root is [refused](../root-only-daemon.md). Root reaches the file through the descriptors of the caller, so the script passes
+as `tests/reproducers/mount/read_after_lazy_unmount_gives_estale.py`.

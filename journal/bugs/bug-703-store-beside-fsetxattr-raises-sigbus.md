@@ -1,6 +1,6 @@
 # Bug 703: a store to a growing file raises SIGBUS beside `fsetxattr`
 
-Status: partly fixed.
+Status: unreachable.
 
 Found by an independent tester (a model).
 
@@ -35,3 +35,8 @@ None.
 Neither check can see a thread outside the daemon's PID namespace, which keeps
 [its limit](../../docs/posix.md#across-mounts).
 `tests/reproducers/programs/hidden_attribute_changes_cause_sigbus.py` is the expected failure.
+
+## Resolution
+
+What remained needs a hidden caller or a daemon without root. Both are [refused](../root-only-daemon.md), and
+`tests/cluster/test_refused_callers.py` replaces the tests that used them.

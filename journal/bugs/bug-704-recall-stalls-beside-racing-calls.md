@@ -28,3 +28,8 @@ two runs. Before its fix, a variant of the script below with mappings and 1,500 
 
 `tests/reproducers/history/racing_data_calls_stall.py` is an expected failure that follows the description above, because the
 original script was not kept. It is a race, and has not shown the stall.
+
+## Later attempt
+
+Bugs 902 and 1051 were stalls of the same kind, and are fixed. After that, one run of the script at a load average above 100 logged no drain
+of 1 s or more on a file with a held request. Nothing shows that they caused the two stalls.

@@ -1,6 +1,6 @@
 # Bug 710: a second hidden process lets the first pass a closed ancestor
 
-Status: open.
+Status: unreachable.
 
 Found by an independent tester (a model).
 
@@ -26,3 +26,8 @@ callers could also cancel each other's checks without a limit. The change was no
 ## Tests
 
 `tests/reproducers/permissions/second_hidden_caller_passes_closed_ancestor.py` is an expected failure.
+
+## Resolution
+
+What remained needs a hidden caller or a daemon without root. Both are [refused](../root-only-daemon.md), and
+`tests/cluster/test_refused_callers.py` replaces the tests that used them.

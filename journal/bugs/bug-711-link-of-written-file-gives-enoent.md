@@ -1,6 +1,6 @@
 # Bug 711: `link` of a file that is being written gives `ENOENT`
 
-Status: partly fixed.
+Status: a limit of FUSE.
 
 Found by an independent tester (a model).
 
@@ -33,3 +33,9 @@ overwrites without a pause, and 0.5 s instead of 0.1 s beside one that appends. 
 
 The old behaviour remains for a caller that the daemon cannot inspect, and for a file that no refresh can reach. The kernel
 ignores each reply during an append, so the LOOKUP also proceeds once it has polled for 3 s.
+
+## Kernel source (6.12.124)
+
+Hidden callers are [refused](../root-only-daemon.md). `fuse_change_attributes_i` (fs/fuse/inode.c) ignores a reply if `attr_version` has advanced, as each
+`fuse_write_update_attr` makes it, or during an extending cached write. `fuse_entry_unlinked` then decrements the old count, and `vfs_link` refuses 0.
+No notification sets the count. Holding back the appends during the refresh was not tried.

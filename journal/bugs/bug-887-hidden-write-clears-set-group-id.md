@@ -1,6 +1,6 @@
 # Bug 887: a hidden caller's `chgrp` or write clears a set-group-ID bit without group execution
 
-Status: open.
+Status: unreachable.
 
 Found by an independent tester (a model).
 
@@ -21,3 +21,8 @@ Keeping it for unknown groups would keep it for a nonmember too.
 ## Tests
 
 `tests/reproducers/permissions/hidden_chgrp_clears_set_group_id.py` is an expected failure.
+
+## Resolution
+
+What remained needs a hidden caller or a daemon without root. Both are [refused](../root-only-daemon.md), and
+`tests/cluster/test_refused_callers.py` replaces the tests that used them.
