@@ -54,6 +54,7 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 - [Shared writable mappings](shared-mappings.md)
 - [Truncations of the page cache](page-cache-truncation.md)
 - [One rule for the kernel's size](resizes.md)
+- [The daemon needs root](root-only-daemon.md)
 - [A second ESTALE in a restarted call](restarted-calls.md)
 - [Rules that depend on the calling process](process-rules.md)
 - [Matching ext4](posix.md)

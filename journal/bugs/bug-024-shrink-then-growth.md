@@ -66,7 +66,7 @@ At 8f69444d, four seeds of `simulate_mounts` gave `EIO` to a load. Each cause no
 
 | Seeds | Cause | Test |
 |---|---|---|
-| 7200013102, 7200016524, 7200016540 | An update applied a size within a page, and its truncation slept on the fill of that page. The fill needed the writer's lease, so the update was answered after `kShrinkTimeout`. The file then grew before the lease arrived. | `RemoteChange.ALoadOfTheLastPageSucceedsBesideAShrinkAndAnExtension` |
+| 7200013102, 7200016524, 7200016540 | An update applied a size within a page, and its truncation slept on the fill of that page. The fill's lease was queued behind the next writer, so the update was answered after `kShrinkTimeout`. The file then grew before the lease arrived. | `RemoteChange.ALoadOfTheLastPageSucceedsBesideAShrinkAndAnExtension` |
 | 7200017211 | The kernel had a larger size than the file, and ignored each refresh during an extending cached write that slept on the fill. The load was beyond the end, so `SIGBUS` was right; a `read` would get a false `EIO`. | `PageCacheRace.AReadBeyondAShrunkEndSucceedsBesideAnExtendingWrite` |
 
 The second is a limit of FUSE: `fuse_change_attributes_i` (6.12.124) returns early during `FUSE_I_SIZE_UNSTABLE`, and the kernel pads a short fill with

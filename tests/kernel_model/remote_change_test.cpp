@@ -84,7 +84,7 @@ TEST_P(RemoteChange, ALoadOfTheLastPageSucceedsBesideAShrinkAndAnExtension) {
     code = page ? std::errc{} : page.error().code;
   });
   const InodeId file_id = file_.get_inode().id;
-  remote_.get_process().start_timer(100ms, [&] {
+  remote_.get_process().start_timer(1ms, [&] {
     remote_.get_client().run_operation([file_id](client::Operation& operation) {
       std::ignore = operation.set_attributes(file_id, {.size_bytes = 2});
     });
