@@ -7,6 +7,7 @@ import os
 import socket
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -51,6 +52,16 @@ def test_a_daemon_without_privileges_is_refused(shared_cluster, tmp_path, prefix
     assert result.returncode != 0
     assert expected_text in result.stderr
     assert not list_mount_points(tmp_path)
+
+
+def test_cluster_up_without_root_starts_no_node(shared_cluster, tmp_path):
+    program = make_mount_command(shared_cluster, tmp_path / "mount")[0]
+    with tempfile.TemporaryDirectory(dir="/tmp") as directory:
+        os.chmod(directory, 0o777)
+        result = run_with_prefix(make_user_command(), [program, "cluster", "up", directory])
+        assert result.returncode != 0
+        assert "Use sudo, or create the cluster with --mounts=0" in result.stderr
+        assert not list(Path(directory).glob("log/*"))
 
 
 @pytest.fixture
