@@ -1,6 +1,6 @@
 # Bug 711: `link` of a file that is being written gives `ENOENT`
 
-Status: a limit of FUSE.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
