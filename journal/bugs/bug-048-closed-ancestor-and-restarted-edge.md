@@ -38,6 +38,11 @@ its permissions. A modified client can send the same messages as that mount, so 
 The alternative was not built. The `chmod` would recall every restricted session's exclusive leases beneath it, on all
 shards, and wait for the cut offices that hold any. No shard can list the leases beneath a directory.
 
+## Next step
+
+Mounts of 0.2.0 can no longer connect, which removes the reason for that failure. A new attempt must check ancestors on other shards
+too, and must accept a write-back of stores that preceded the `chmod`, which an unmodified mount can send without its pins.
+
 ## Tests
 
 `ReachedObject.IsNotWritableBeneathAClosedAncestorDespiteAnExclusiveLease`,

@@ -33,3 +33,9 @@ one run with the fix.
 ## Cost
 
 One request per `read` on the mount, until the holder closes the file.
+
+## Limit
+
+In Linux 6.12, `fuse_splice_read` (`fs/fuse/file.c`) calls `filemap_splice_read` without checking attributes, and `filemap_fault`
+sends no request for a cached page. Descriptors of one inode share its pages, so refusing the holder would refuse every other
+process that has the file open.

@@ -25,3 +25,7 @@ Some lookups of the old name that start before the rename has returned; see bug 
 ## Tests
 
 `tests/reproducers/mount/remote_rename_detaches_mounts_and_cwd.py` passes.
+
+## Limit
+
+See [bug 500](bug-500-lookup-during-rename-detaches-mounts.md#limit).

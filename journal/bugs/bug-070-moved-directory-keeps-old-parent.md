@@ -39,3 +39,8 @@ session, for which `getcwd` is an expected failure.
 
 Each rename of a directory that another kernel knows takes several round trips, during which path walks through its parents
 wait on the renaming mount. Each watcher lists the new parent if the name has changed.
+
+## Limit
+
+In Linux 6.12, `getcwd` (`fs/d_path.c`) reads the dentries without a request or a timeout. A cut mount cannot learn of a move, and
+no lease can make that call wait. Only blocking the rename until the cut ends would keep it right.

@@ -52,3 +52,9 @@ expected failure.
 ## Cost
 
 None is known: the changes only remove restarts.
+
+## Limit
+
+In Linux 6.12, `retry_estale` (`include/linux/namei.h`) and `do_filp_open` (`fs/namei.c`) repeat a call once. `fuse_dev_do_write`
+(`fs/fuse/dev.c`) rejects the error codes that restart a system call. Blocking all recalls during a restart would let two mounts
+deadlock.

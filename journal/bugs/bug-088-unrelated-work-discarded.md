@@ -57,3 +57,9 @@ revocation, and passes.
 After such a write-back, the mutations of the mount wait for one round trip, or until the end of a cut.
 
 A bind mount or an `O_PATH` descriptor of a single file gives `ESTALE` once its inode is revoked.
+
+## Limit
+
+In Linux 6.12, `fuse_page_mkwrite` and `filemap_map_pages` (`fuse_file_vm_ops` in `fs/fuse/file.c`) send no request, and a mapping
+cannot change its inode. So a page that one process may load accepts the stores of every process that maps that inode. A contended
+mapping's lease must be revocable in a cut, so its unsaved stores cannot be kept.

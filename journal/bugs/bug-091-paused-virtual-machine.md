@@ -30,3 +30,9 @@ call and each load could.
 ## Tests
 
 `SessionEnd.AClientWhoseClockWasStoppedUsesNoExpiredLease` is an expected failure.
+
+## Limit
+
+This holds for any lease protocol. A guest whose clocks stop cannot tell its run from one without a pause until a message arrives,
+so it gives the same local answer in both. In Linux 6.12, `fuse_dentry_revalidate` and `fuse_update_get_attr` (`fs/fuse/dir.c`)
+still compare only jiffies.

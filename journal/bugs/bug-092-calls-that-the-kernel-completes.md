@@ -25,3 +25,8 @@ and `tests/cluster/test_kernel_limits.py` (K).
 | A suspend while a call waits | It is already an error. `request_wait_answer` cannot be frozen. | None: it needs a suspend |
 | The first calls after a resume | The timeouts count jiffies, and the daemon is thawed together with the callers. A sleep hook of systemd could drop the caches first, which was not built. | None; the kernel model excludes it |
 | The four rows with a second `ESTALE` | They are errors already; see bug 72. | That of bug 72 |
+
+## Limit
+
+Linux 6.12 is the same for directory locks (`fuse_dir_operations`), `F_SETLEASE` (`kernel_setlease`), FIFOs (`init_special_inode`)
+and `AT_STATX_DONT_SYNC` (`fuse_update_get_attr`). Its `fs/fuse` calls no fsnotify function.

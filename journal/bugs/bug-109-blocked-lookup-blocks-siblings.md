@@ -32,3 +32,9 @@ restarts only once.
 
 `tests/reproducers/sharing/blocked_lookup_blocks_sibling_trees.py` and `tests/cluster/test_blocked_lookups.py`
 are expected failures.
+
+## Limit
+
+In Linux 6.12, `lookup_slow` (`fs/namei.c`) holds the directory's lock until the reply. An earlier reply must be an error, or an
+answer that the cut office may already have made wrong. `do_filp_open` hides only one `ESTALE`, which other races need; that is
+the failed attempt above.

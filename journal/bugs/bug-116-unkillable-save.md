@@ -29,3 +29,8 @@ with 0 although its output is unsaved, which is worse than the wait. `umount -f`
 ## Tests
 
 `tests/reproducers/sharing/exiting_writer_survives_sigkill.py` is an expected failure.
+
+## Limit
+
+In Linux 6.12, `prepare_signal` (`kernel/signal.c`) drops every signal once `SIGNAL_GROUP_EXIT` is set, before `exit_files` sends
+the FLUSH (`kernel/exit.c`). So the kill leaves nothing that a daemon could observe.

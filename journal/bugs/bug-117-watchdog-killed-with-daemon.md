@@ -34,3 +34,8 @@ abort a healthy mount whose calls wait for a cut office.
 One case of `test_the_watchdog_aborts_a_connection_that_outlives_the_daemon` in
 `tests/cluster/test_daemon_process.py` is an expected failure. Another holder of the device stands in for
 the blocked thread.
+
+## Limit
+
+In Linux 6.12, `fuse_reverse_inval_entry` (`fs/fuse/dir.c`) still takes the directory's lock uninterruptibly, and
+`fuse_dev_release` (`fs/fuse/dev.c`) aborts only with the last device. Once all its processes are killed, a daemon can do nothing.

@@ -33,3 +33,9 @@ The script passed in one of three later runs, so it is marked as a race.
 ## Cost
 
 The watcher's kernel can keep the old path after that early answer.
+
+## Limit
+
+In Linux 6.12, `lock_rename` (`fs/namei.c`) holds `s_vfs_rename_mutex` until the reply to the RENAME. Without that mutex,
+`__d_unalias` (`fs/dcache.c`) moves no dentry to another parent. The daemon can only fail the waiting rename, or delay the other
+one for the whole cut.

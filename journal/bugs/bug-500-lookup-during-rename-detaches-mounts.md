@@ -34,3 +34,9 @@ cannot read their mount table or reach the new path.
 ## Cost
 
 One scan of the mount tables in `/proc` for the first lookup of each known directory that another mount has moved or removed.
+
+## Limit
+
+In Linux 6.12, `fuse_dentry_revalidate` (`fs/fuse/dir.c`) keeps a dentry only for the same node id, `ENOMEM` or `EINTR`. After the
+right answer, `lookup_fast` (`fs/namei.c`) calls `d_invalidate` (`fs/dcache.c`), which detaches the mounts wherever the dentry is
+by then. A revalidation and a new lookup send the same request.

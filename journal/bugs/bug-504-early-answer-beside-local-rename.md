@@ -37,3 +37,9 @@ already committed. Excluding that takes a cluster-wide lock, behind which a cut 
 ## Cost
 
 The remote rename waits longer for a slow watcher. Not measured.
+
+## Limit
+
+In Linux 6.12, each kernel takes `s_vfs_rename_mutex` in `lock_rename` (`fs/namei.c`) before its daemon receives the RENAME, and
+`__d_unalias` (`fs/dcache.c`) needs it. So whichever rename returns first, the other kernel cannot have applied it, even with a
+cluster-wide lock, unless its own call fails or uses its one restart.

@@ -35,3 +35,8 @@ On an overloaded machine the script once saw two waiters swap their order, so it
 unknown. It did not recur in 24 rounds at a load average above 300. Their calls were as little as 0.79 s apart, because
 the `open` before each varies, so the script may have made them in the other order. It now waits until each caller
 sleeps in `flock`. The shard also orders two claims wrongly if one is delayed for longer than the interval between them.
+
+## Limit
+
+This holds for any protocol. A shard cannot tell a delayed claim from an absent one, so a strict order would make each grant wait
+for every mount, including a cut one. POSIX and Linux promise no order among waiters.

@@ -20,3 +20,7 @@ Holding those lookups too caused bug 586, because a request does not show whethe
 ## Tests
 
 `tests/reproducers/programs/calls_during_remote_exchange_detach_mounts.py` is an expected failure, and a race.
+
+## Limit
+
+See [bug 500](bug-500-lookup-during-rename-detaches-mounts.md#limit).

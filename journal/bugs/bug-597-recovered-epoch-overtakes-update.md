@@ -28,3 +28,9 @@ can already reveal a later epoch. The prototype would also stop a whole mount wh
 ## Cost
 
 Calls that the kernel completes alone use the old state during those round trips.
+
+## Limit
+
+In Linux 6.12, `getcwd` (`fs/d_path.c`) and the owner checks of `setattr_prepare` (`fs/attr.c`) send no request. `fuse_notify`
+(`fs/fuse/dev.c`) can neither move a dentry nor set an owner, and `lookup_slow` (`fs/namei.c`) needs the lock that a waiting call
+holds. That is why the prototype above failed.

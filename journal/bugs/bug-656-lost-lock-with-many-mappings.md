@@ -44,3 +44,9 @@ mappings, the tester's read took over 12 s before the fix, and 1.2 s with it.
 
 While a descriptor with a lost lock is open, each change by a large process still waits for a scan, and for the queued scans of
 other large processes.
+
+## Limit
+
+In Linux 6.12, `fuse_reverse_inval_inode` (`fs/fuse/inode.c`) invalidates in the sender's thread, and `fuse_launder_folio`
+(`fs/fuse/file.c`) waits there for the stopped daemon. So each dirty file needs its own thread, unless its write-back is failed,
+which loses its stores.

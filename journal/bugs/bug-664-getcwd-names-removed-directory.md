@@ -35,3 +35,9 @@ the writer's next `rename` and detach mounts, as in bug 69.
 
 `getcwd_names_recreated_directory.py` and `getcwd_names_removed_directory.py` in `tests/reproducers/programs` are
 expected failures.
+
+## Limit
+
+In Linux 6.12, `getcwd` (`fs/d_path.c`) only tests `d_unlinked`, and sends no request. A right answer therefore needs each `rmdir`
+to wait for every kernel that knows the directory. That is possible, but is the prototype above, which made deletions 50 times
+slower.

@@ -22,3 +22,8 @@ lookups with the former state while other callers use the same dentries. Such de
 ## Tests
 
 `tests/reproducers/programs/moved_program_has_old_executable_path.py` is an expected failure.
+
+## Limit
+
+In Linux 6.12, `d_splice_alias` (`fs/dcache.c`) moves an existing dentry only for a directory, and `fuse_notify` (`fs/fuse/dev.c`)
+has no notification that moves one.

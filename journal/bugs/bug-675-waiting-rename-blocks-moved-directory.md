@@ -22,3 +22,7 @@ would then make it fail; see [bug 72](bug-072-estale-after-second-race.md). A pl
 ## Tests
 
 `tests/reproducers/sharing/waiting_rename_blocks_moved_directory.py` is an expected failure.
+
+## Limit
+
+See [bug 392](bug-392-blocked-watcher-delays-renames.md#limit).

@@ -35,3 +35,9 @@ before and passes. Without that option it is an expected failure.
 
 After `umount -f` of a busy mount, other mounts wait for its leases as after a crash, and the daemon exits about 5 s later.
 Each recall takes one `poll` call, and each reply with a timeout reads the clock once more.
+
+## Limit
+
+`fuse_umount_begin` (`fs/fuse/inode.c`) aborts the connection without a request, so the daemon cannot act first. Recent kernels
+then reject every notification in `fuse_dev_do_write` (`fs/fuse/dev.c`). Linux 6.12 has no such check; the script was not run
+there.

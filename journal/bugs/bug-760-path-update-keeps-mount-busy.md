@@ -36,3 +36,8 @@ In `tests/reproducers/mount`, `helper_does_not_retry_busy_unmount.py` failed bef
 ## Cost
 
 The helper reports a mount that is really busy up to 3 s later, and flushes it repeatedly meanwhile.
+
+## Limit
+
+In Linux 6.12, only a lookup moves a dentry (`d_splice_alias` in `fs/dcache.c`), and a lookup holds a reference to a mount, which
+`propagate_mount_busy` (`fs/pnode.c`) counts. Using another mount of the superblock is the failed attempt above.

@@ -5,7 +5,7 @@ working directory on a second mount. After the expiry, the second mount overwrit
 Expected: a load from another page waits, raises SIGBUS or returns the new data.
 Control: there is no rename.
 With --sync-always the mounts have that option. With --write the waiting call is a write to another
-page of the file instead.
+page of the file instead, and with --truncate an extension of the file.
 """
 
 import mmap
@@ -58,6 +58,8 @@ def run_case():
         mapper.run_call(store_byte)
         if not IS_CONTROL and "--write" in sys.argv:
             renamer.start_call(write_last_byte, f"{top}/first/file")
+        elif not IS_CONTROL and "--truncate" in sys.argv:
+            renamer.start_call(os.truncate, f"{top}/first/file", 2 * FILE_BYTES)
         elif not IS_CONTROL:
             renamer.start_call(os.rename, f"{top}/first", f"{top}/second")
         require_within(lambda: " expired at" in cluster.read_log("server-0"), 90, "the expiry")
