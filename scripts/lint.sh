@@ -10,3 +10,4 @@ shellcheck .ci/run ./*.sh scripts/*.sh packaging/{*.sh,*.bash,*mount.epochfs,sto
 /usr/bin/python3 -m flake8 bench scripts tests
 /usr/bin/python3 -m mypy
 find ./*.md bench docs journal tests -name '*.md' -exec /usr/bin/python3 scripts/check_links.py {} +
+/usr/bin/python3 scripts/check_layers.py src/client

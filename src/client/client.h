@@ -12,9 +12,9 @@
 
 #include "base/result.h"
 #include "base/units.h"
-#include "client/check/check_report.h"
+#include "client/check_report.h"
 #include "client/client_status.h"
-#include "client/inspect/inspection.h"
+#include "client/inspection.h"
 #include "client/operation.h"
 #include "client/overlay/page_reservation.h"
 #include "disk_cache/disk_cache_options.h"

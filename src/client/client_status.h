@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "client/cache/prefetch_counters.h"
+#include "client/prefetch_counters.h"
 #include "model/identifiers.h"
 #include "model/space.h"
 #include "proto/session.pb.h"

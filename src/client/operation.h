@@ -11,7 +11,7 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "client/client_status.h"
-#include "client/locks/file_lock.h"
+#include "client/file_lock.h"
 #include "model/file_allocation.h"
 #include "model/identifiers.h"
 #include "model/space.h"

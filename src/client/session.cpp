@@ -25,7 +25,11 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
       cache(blocks, environment.counters.prefetch, context.get_metadata_limit_bytes()),
       pipeline(context, lease, cache, blocks, office_cache, opened.edge_addresses,
                environment.on_epoch_rejected),
-      requester(context, pipeline),
+      requester(context,
+                [this](Sequence sequence) {
+                  pipeline.request_flush(sequence);
+                  return pipeline.get_committed_sequence();
+                }),
       pending_mutations(context, pipeline, requester, environment.upper_cache),
       acquirer(context, requester, pipeline, cache, environment.disk_cache, office_cache,
                environment.paths),

@@ -6,13 +6,14 @@
 #include <string>
 
 #include "client/client.h"
-#include "client/link/shard_link.h"
 #include "client/server_clock.h"
 #include "model/identifiers.h"
 #include "model/limits.h"
 #include "runtime/runtime.h"
 
 namespace epochfs::client {
+
+class ShardLink;
 
 // Totals over all sessions of a client.
 struct ClientCounters {

@@ -14,7 +14,7 @@
 #include "client/home_shard_mover.h"
 #include "client/link/history_verifier.h"
 #include "client/link/session_watcher.h"
-#include "client/locks/lock_reclaimer.h"
+#include "client/lock_reclaimer.h"
 #include "client/open_file_leaser.h"
 #include "client/operation/operation_queue.h"
 #include "client/session.h"

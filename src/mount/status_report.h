@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "client/client_status.h"
-#include "client/inspect/inspection.h"
+#include "client/inspection.h"
 
 // The JSON documents of `epochfs status` and `epochfs recover`.
 

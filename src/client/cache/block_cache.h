@@ -13,8 +13,8 @@
 #include <utility>
 #include <vector>
 
-#include "client/cache/prefetch_counters.h"
 #include "client/overlay/inode.h"
+#include "client/prefetch_counters.h"
 #include "disk_cache/disk_cache.h"
 #include "model/block_set.h"
 #include "model/credential_rights.h"

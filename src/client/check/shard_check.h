@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "client/check/check_report.h"
 #include "client/check/link_summary.h"
+#include "client/check_report.h"
 #include "client/link/shard_link.h"
 #include "runtime/timer.h"
 

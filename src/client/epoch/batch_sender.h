@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "client/link/shard_link.h"
 #include "client/session_context.h"
 
 namespace epochfs::client {

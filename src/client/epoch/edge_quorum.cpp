@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "client/link/reply_error.h"
+#include "client/link/shard_link.h"
 #include "model/cluster_map.h"
 
 namespace epochfs::client {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/link/shard_link.h"
 #include "model/change_set_writer.h"
 #include "model/epoch_encryption.h"
 #include "proto/message.pb.h"

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/probe.h"
+#include "client/link/shard_link.h"
 #include "proto/message.pb.h"
 
 namespace epochfs::client {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/lifetime.h"
+#include "client/epoch/epoch_pipeline.h"
 #include "client/link/shard_requester.h"
 #include "client/session_context.h"
 #include "model/range_map.h"

@@ -7,9 +7,9 @@
 #include <string>
 
 #include "base/lifetime.h"
-#include "client/delta/delta_sender.h"
 #include "client/epoch/backlog.h"
 #include "client/epoch/batch_selection.h"
+#include "client/epoch/delta_sender.h"
 #include "client/epoch/link_estimator.h"
 #include "client/session_context.h"
 #include "runtime/timer.h"

@@ -8,7 +8,8 @@
 #include <vector>
 
 #include "base/lifetime.h"
-#include "client/inspect/inspection.h"
+#include "client/inspection.h"
+#include "client/link/replica_survey.h"
 #include "client/session_life_cycle.h"
 
 namespace epochfs::client {

@@ -10,9 +10,10 @@
 #include <utility>
 #include <vector>
 
+#include "client/cache/grant_decoder.h"
+#include "client/cache/lease_needs.h"
 #include "client/cache/object_cache.h"
-#include "client/lease/grant_decoder.h"
-#include "client/lease/lease_needs.h"
+#include "client/epoch/epoch_pipeline.h"
 #include "client/lease/listing_snapshots.h"
 #include "client/lease/page_resolver.h"
 #include "client/lease/path_table.h"

@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "client/lease/grant_decoder.h"
+#include "client/cache/grant_decoder.h"
 #include "shared_cache/cache_client.h"
 
 namespace epochfs::client {

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "client/awaited_server.h"
 #include "model/identifiers.h"
 #include "runtime/runtime.h"
 #include "runtime/timer.h"
@@ -14,14 +15,6 @@
 namespace epochfs::client {
 
 struct ReplicaReply;
-
-// A server without which some shards cannot elect a leader.
-struct AwaitedServer {
-  ServerId server_id = 0;
-  std::string address;
-  std::vector<ShardId> shard_ids;
-  bool is_answering = false;  // It has replied to the survey.
-};
 
 // Sends one request that NotLeader answers to every replica of every shard. It needs no leader.
 class ReplicaSurvey {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "client/link/shard_link.h"
 #include "model/session_timing.h"
 #include "proto/message.pb.h"
 

@@ -10,10 +10,10 @@ namespace epochfs::client {
 SharedOutcome ShardRequester::send_request(proto::ShardRequest request,
                                            const ShardRequestOptions& options,
                                            ReplyHandler on_reply) {
-  pipeline_.request_flush(options.after_sequence);
+  const Sequence committed_sequence = request_flush_(options.after_sequence);
   request.set_session_id(context_.session_id);
   request.set_shard_id(options.shard_id);
-  request.set_after_sequence(std::max(options.after_sequence, pipeline_.get_committed_sequence()));
+  request.set_after_sequence(std::max(options.after_sequence, committed_sequence));
   proto::Message message;
   *message.mutable_shard_request() = std::move(request);
 

@@ -4,9 +4,10 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "base/result.h"
-#include "client/epoch/epoch_pipeline.h"
+#include "client/link/shard_link.h"
 #include "client/session_context.h"
 #include "client/wait_queue.h"
 
@@ -42,9 +43,11 @@ struct ShardRequestOptions {
 class ShardRequester {
  public:
   using ReplyHandler = std::function<void(Result<proto::ShardReply>)>;
+  // Requests the commit of the mutations up to a sequence, and returns the committed sequence.
+  using FlushRequester = std::function<Sequence(Sequence)>;
 
-  ShardRequester(SessionContext& context, EpochPipeline& pipeline)
-      : context_(context), pipeline_(pipeline) {}
+  ShardRequester(SessionContext& context, FlushRequester request_flush)
+      : context_(context), request_flush_(std::move(request_flush)) {}
 
   // After `on_reply` it completes the returned outcome and retries the waiting operations.
   SharedOutcome send_request(proto::ShardRequest request, const ShardRequestOptions& options,
@@ -52,7 +55,7 @@ class ShardRequester {
 
  private:
   SessionContext& context_;
-  EpochPipeline& pipeline_;
+  FlushRequester request_flush_;
 };
 
 }  // namespace epochfs::client

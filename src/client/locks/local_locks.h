@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "client/locks/file_lock.h"
+#include "client/file_lock.h"
 
 namespace epochfs::client {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/result.h"
-#include "client/lease/lease_needs.h"
+#include "client/cache/lease_needs.h"
 #include "client/session.h"
 
 namespace epochfs::client {

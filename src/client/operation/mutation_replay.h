@@ -6,9 +6,9 @@
 #include <string>
 #include <utility>
 
+#include "client/cache/lease_needs.h"
 #include "client/cache/object_cache.h"
 #include "client/epoch/pending_mutations.h"
-#include "client/lease/lease_needs.h"
 #include "client/operation.h"
 
 namespace epochfs::client {

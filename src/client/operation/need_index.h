@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <utility>
 
-#include "client/lease/lease_needs.h"
+#include "client/cache/lease_needs.h"
 
 namespace epochfs::client {
 

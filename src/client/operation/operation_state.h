@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "client/lease/lease_needs.h"
+#include "client/cache/lease_needs.h"
 #include "client/link/shard_requester.h"
 #include "client/locks/interrupted_lock_calls.h"
 #include "client/operation/mutation_replay.h"

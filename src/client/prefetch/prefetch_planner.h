@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "client/lease/lease_needs.h"
+#include "client/cache/lease_needs.h"
 #include "client/prefetch/history.h"
 #include "client/prefetch/tree_prefetcher.h"
 #include "client/session_context.h"

@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "base/lifetime.h"
+#include "client/cache/lease_needs.h"
 #include "client/cache/object_cache.h"
-#include "client/lease/lease_needs.h"
 #include "client/prefetch/miss_tracker.h"
 #include "client/prefetch/tree_walk.h"
 #include "client/session_context.h"

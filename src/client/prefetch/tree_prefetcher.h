@@ -4,8 +4,8 @@
 #include <optional>
 #include <utility>
 
+#include "client/cache/lease_needs.h"
 #include "client/cache/object_cache.h"
-#include "client/lease/lease_needs.h"
 #include "client/prefetch/prefetch_stream.h"
 #include "client/prefetch/walk_cursor.h"
 #include "client/session_context.h"

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/lifetime.h"
-#include "client/lease/grant_decoder.h"
-#include "client/lease/lease_needs.h"
+#include "client/cache/grant_decoder.h"
+#include "client/cache/lease_needs.h"
 #include "client/session_context.h"
 #include "client/working_set/working_set_parts.h"
 

@@ -1,4 +1,4 @@
-#include "client/delta/delta_sender.h"
+#include "client/epoch/delta_sender.h"
 
 #include <spdlog/spdlog.h>
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "client/link/replica_survey.h"
+#include "client/awaited_server.h"
 #include "model/identifiers.h"
 #include "proto/session.pb.h"
 

@@ -1,4 +1,4 @@
-#include "client/locks/lock_reclaimer.h"
+#include "client/lock_reclaimer.h"
 
 #include <spdlog/spdlog.h>
 
