@@ -72,7 +72,8 @@ class WatchingMounts : public testing::Test {
 
   // Each mount moves a directory that the other has open, the second after `delay`. Returns the
   // paths in the other kernel at the return of each rename.
-  std::vector<std::string> move_watched_directories(Duration delay) {
+  std::vector<std::string> move_watched_directories(
+      Duration delay, const std::string& second_target = "e/new/build") {
     const Dentry& first_watched = open_directory(first_, "e/old/build");
     const Dentry& second_watched = open_directory(second_, "d/old/build");
     std::vector<std::string> paths;
@@ -82,7 +83,7 @@ class WatchingMounts : public testing::Test {
     });
     cluster_.run_for(delay);
     second_.scheduler.start_thread("mv", [&] {
-      EXPECT_THAT(rename_entry(second_, "e/old/build", "e/new/build", 0), Succeeds());
+      EXPECT_THAT(rename_entry(second_, "e/old/build", second_target, 0), Succeeds());
       paths.push_back(get_kernel_path(first_watched));
     });
     run_until([&] { return paths.size() == 2; });
@@ -102,6 +103,11 @@ class WatchingMounts : public testing::Test {
 
 TEST_F(WatchingMounts, ConsecutiveMovesReachTheOtherKernelBeforeTheyReturn) {
   EXPECT_THAT(move_watched_directories(5s), testing::Each(testing::EndsWith("/new/build")));
+}
+
+TEST_F(WatchingMounts, AMoveReachesAKernelThatRenamesWithinAnotherDirectory) {
+  EXPECT_THAT(move_watched_directories(0s, "e/old/renamed"),
+              testing::UnorderedElementsAre("/d/new/build", "/e/old/renamed"));
 }
 
 TEST_F(WatchingMounts, ConcurrentMovesReachTheOtherKernelBeforeTheyReturn) {
