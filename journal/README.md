@@ -16,6 +16,7 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 - [Hot files, and changes on the servers](hot-files.md)
 - [Contended links and names](hot-names.md)
 - [File locks](file-locks.md)
+- [Reclaiming file locks after an expiry](lock-reclaim.md)
 - [Isolations shorter than the lease](session-timeout.md)
 - [Office cuts and shared objects](office-cut.md)
 - [Timestamps](timestamps.md)
@@ -62,6 +63,7 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 ## Storage and space
 
 - [Storage layout](storage-layout.md)
+- [Repairing damage by key, and never starting a shard empty](damage-repair.md)
 - [Small writes](small-writes.md)
 - [Files larger than one server](large-files.md)
 - [Space](space.md)
