@@ -67,6 +67,16 @@ root shard itself can bootstrap again if all its servers lose their whole data d
 It used a range tombstone, which iterators had to ignore because of bug 3, with a lookup per key to compensate. It now
 exchanges the directory for an empty database. A store with a tombstone of an older release is compacted when it opens.
 
+## Checks on real servers
+
+| Check | Result |
+|---|---|
+| Five servers under writes, with about 70 random bits flipped in their live tables and blob files in 50 s; 3 runs with a scrub each second | All files were right, and `fsck` was clean. Hard links to one server's tables forced 6 replacements. |
+| The same without a due scrub; 3 runs | All files were right. Compactions found most damage, with 22 to 27 restarts per run, and `fsck` found the rest. |
+| The storage tests with RocksDB 9.11.2 | All 81 passed. |
+| Data of this code with RocksDB 9.11.2, opened with 7.8.3 | The file was intact. |
+| Tables rewritten in format 6 by 9.11.2, opened with 7.8.3 | The servers refused to start. With 9.11.2, `fsck` was then clean. |
+
 ## What remains
 
 - Damage in a table's footer, properties or top-level index, or in the manifest, keeps the store from opening. On all replicas at
