@@ -51,3 +51,5 @@ disk. Neither was tried.
 
 Counting the step's temporary space as used was tried later, and changed nothing: the first sample above the limit was 210, 203 and 203 MiB,
 against 210, 204 and 201 MiB without it, in alternating runs. At that usage the server already collects as fast as it may.
+Blob files of a quarter of the size, with steps of 45% of the ballast, gave 206, 205 and 204 MiB against 207, 201 and 211 MiB, and were undone too.
+Without `fsck` one run peaked at 200 MiB. The log alone varied between 15 and 44 MiB.

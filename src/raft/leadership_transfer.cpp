@@ -46,8 +46,11 @@ bool LeadershipTransfer::is_postponed() const {
 
 void LeadershipTransfer::send_request(const FollowerProgress& successor) {
   const uint64_t last_index = context_.get_log().get_last_index();
-  // Waiting for the commit gives the proposals that are in the log a known outcome.
-  if (is_request_due_ && context_.get_commit_index() == last_index &&
+  // Waiting for the commit gives the proposals that are in the log a known outcome. A leader
+  // without a store has none, and its majority may accept no entry before its successor has sent
+  // snapshots.
+  if (is_request_due_ &&
+      (context_.get_commit_index() == last_index || !context_.has_usable_store()) &&
       successor.get_durable_index() == last_index) {
     is_request_due_ = false;
     context_.add_message(*successor_id_).mutable_transfer_request();

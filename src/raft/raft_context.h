@@ -98,7 +98,9 @@ class RaftContext {
   [[nodiscard]] bool may_campaign() const {
     return !is_stopping_ && !is_store_stalled_ && !is_placement_outdated_;
   }
-  [[nodiscard]] bool is_stopping() const { return !may_campaign() || is_store_impaired_; }
+  [[nodiscard]] bool is_stopping() const {
+    return !may_campaign() || is_store_impaired_ || !has_usable_store();
+  }
 
   // While the store is backlogged, a follower acknowledges no further entry, which bounds its log.
   void set_store_backlogged(bool is_backlogged) { is_store_backlogged_ = is_backlogged; }
@@ -111,7 +113,8 @@ class RaftContext {
   [[nodiscard]] uint64_t get_commit_index() const { return commit_index_; }
   void raise_commit_index(uint64_t index);
 
-  // A member without a usable store votes, but neither accepts entries nor campaigns.
+  // A member without a usable store votes, but accepts no entries. Its log may be the only one that
+  // can win an election, so it campaigns like an impaired member, to pass that log on.
   [[nodiscard]] bool has_usable_store() const { return applied_position_.has_value(); }
   [[nodiscard]] LogPosition get_applied_position() const {
     return applied_position_.value_or(LogPosition{});

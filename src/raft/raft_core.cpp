@@ -288,7 +288,7 @@ void RaftCore::schedule_first_campaign() {
 
 void RaftCore::start_campaign(proto::RaftVotePhase first_phase) {
   clear_role();
-  if (recovery_.is_verified() && context_.has_usable_store() && context_.may_campaign() &&
+  if (recovery_.is_verified() && context_.may_campaign() &&
       (!context_.is_stopping() || leaderless_tick_count_ >= kImpairedCampaignDelayTicks) &&
       context_.is_voter(context_.get_server_id())) {
     campaign_.emplace(context_, first_phase);

@@ -74,9 +74,9 @@ void Recovery::answer_request(ServerId peer_id, const proto::RaftStatusRequest& 
   const RaftLog& log = context_.get_log();
   proto::RaftStatusReply& reply = *context_.add_message(peer_id).mutable_status_reply();
   reply.set_round_id(request.round_id());
-  // A member without a store cannot campaign, so nobody may wait for its log. It lacks a committed
-  // entry, whose holders report a higher position.
-  if (context_.has_usable_store()) {
+  // Nobody may wait for the log of a follower without a store. Either it counts as a lost disk, or
+  // it lacks a committed entry, whose holders report a higher position.
+  if (context_.has_usable_store() || leadership != nullptr) {
     *reply.mutable_last_position() = encode_log_position(log.get_last_position());
   }
   *reply.mutable_committed_membership() = context_.get_committed_membership();

@@ -11,6 +11,7 @@ namespace epochfs::raft {
 namespace {
 
 constexpr uint64_t kHealthReportTicks = 10;
+constexpr uint64_t kErrorLogTicks = 10 * kHealthReportTicks;
 
 bool needs_replacement(const FollowerProgress& follower) {
   const std::optional<proto::StoreHealth>& health = follower.get_store_health();
@@ -38,6 +39,13 @@ void StoreMaintenance::advance_tick() {
     return;
   }
   if (const Leadership* leadership = core_.get_leadership()) {
+    if (!context_.has_usable_store() && !leadership->is_transferring() &&
+        tick_count_ % kErrorLogTicks == 0) {
+      spdlog::error(
+          "shard_id={} server_id={}: the shard does not start, because no running replica has a "
+          "store that this replica's log continues. Keep all data directories, and see damage.md",
+          context_.get_options().shard_id, context_.get_server_id());
+    }
     permit_replacement(*leadership);
     check_own_replacement(*leadership);
     return;

@@ -37,7 +37,11 @@ ReplicaGroupOptions draw_group_options(uint64_t seed) {
 }
 
 // Two of the fault sequences first end all other faults, so faults overlap less often with them.
-enum class FaultMix : uint8_t { kSingleFaults, kWithSequences };
+enum class FaultMix : uint8_t {
+  kSingleFaults,
+  kWithSequences,
+  kWithLostStores,  // Like the previous one, but a damaged member keeps its log.
+};
 
 class FaultSchedule {
  public:
@@ -128,7 +132,7 @@ class FaultSchedule {
   void inject_fault() {
     const ServerId member_id =
         random_.draw_chance(30) ? group_.find_leader().value_or(0) : draw_member_id();
-    const bool has_sequences = fault_mix_ == FaultMix::kWithSequences;
+    const bool has_sequences = fault_mix_ != FaultMix::kSingleFaults;
     const uint64_t kind_index = random_.draw_below(has_sequences ? 17 : 14);
     if (!has_sequences && kind_index >= 12) {
       end_faults();
@@ -219,6 +223,13 @@ class FaultSchedule {
 
   void replace_disk(ServerId member_id) {
     if (!damage_member(member_id)) {
+      return;
+    }
+    if (fault_mix_ == FaultMix::kWithLostStores) {
+      ReplicaDisk disk = group_.copy_disk(member_id);
+      disk.store = {};
+      group_.replace_disk(member_id, disk);
+      group_.start_member(member_id);
       return;
     }
     std::vector<ReplicaDisk>& backups = backups_[member_id];
@@ -353,7 +364,8 @@ void run_schedules(uint32_t spare_count, FaultMix fault_mix) {
 
 class RaftRandomFaults : public ::testing::TestWithParam<FaultMix> {};
 INSTANTIATE_TEST_SUITE_P(FaultMixes, RaftRandomFaults,
-                         ::testing::Values(FaultMix::kSingleFaults, FaultMix::kWithSequences));
+                         ::testing::Values(FaultMix::kSingleFaults, FaultMix::kWithSequences,
+                                           FaultMix::kWithLostStores));
 
 TEST_P(RaftRandomFaults, MembersAgreeAndKeepEveryAppliedBatch) { run_schedules(0, GetParam()); }
 

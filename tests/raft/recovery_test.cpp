@@ -331,6 +331,25 @@ TEST(RaftRecovery, MajorityThatLostItsStoresCopiesTheRemainingOne) {
   EXPECT_EQ(group.get_batch_number(0), 50);
 }
 
+TEST(RaftRecovery, OnlyMemberWithAStoreCatchesUpFromTheLogsOfTheOthers) {
+  for (const bool is_second_log_lost : {false, true}) {
+    ReplicaGroup group({.replica = make_small_replica_options()});
+    ASSERT_TRUE(group.commit_batches(50, 1000));
+    ASSERT_TRUE(group.wait_for_convergence());
+    group.crash_member(2);
+    ASSERT_TRUE(group.commit_batches(2));
+    int disk_count = 0;
+    restart_with_damage(group, 2, [&](ReplicaDisk& disk) {
+      if (++disk_count == 2 && is_second_log_lost) {
+        disk.log = {};
+      }
+      disk.store = {};
+    });
+    ASSERT_TRUE(group.wait_for_convergence());
+    EXPECT_EQ(group.get_batch_number(2), 52);
+  }
+}
+
 TEST(RaftRecovery, MajorityThatLostItsLogsWaitsUntilTheRetiredFilesAreRemoved) {
   ReplicaGroup group({});
   ASSERT_TRUE(group.commit_batches(3));
