@@ -54,7 +54,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
       deadlocks(context, requester, locks, environment.is_process_waiting),
       sharing(context, cache, [this] { sweeper.schedule_step(); }),
       sweeper(context, pipeline, cache, sharing, acquirer, relinquisher, environment.upper_cache),
-      unused_leases(context, pipeline, cache, acquirer, allocator, relinquisher,
+      unused_leases(context, pipeline, cache, acquirer, allocator, relinquisher, activity,
                     environment.is_object_needed),
       references(environment.references),
       paths(environment.paths) {

@@ -11,16 +11,13 @@ namespace {
 
 constexpr int kHeaderCount = 20;
 
-// Two readers use three top-level directories, beside a tree that nobody uses.
+// Two readers use three top-level directories.
 class PrefetchContention : public testing::Test {
  protected:
   PrefetchContention() {
     create_files("/include", kHeaderCount);
     create_files("/releases", 1);
     create_files("/logs", 1);
-    for (int index = 0; index < 300; ++index) {
-      create_files(fmt::format("/unused/{}", index), 100);
-    }
     EXPECT_THAT(writer_.flush_mutations(), Succeeds());
     cluster_.run_for(40s);
     read_files();
@@ -56,6 +53,10 @@ class PrefetchContention : public testing::Test {
 };
 
 TEST_F(PrefetchContention, AReplacedHeaderGrowsNoPrefetchOfItsReaders) {
+  for (int index = 0; index < 30; ++index) {
+    create_files(fmt::format("/unused/{}", index), 100);
+  }
+  cluster_.run_for(40s);  // The writer then declines no prefetch.
   const uint64_t object_count = readers_[0]->get_status().prefetch.object_count;
   for (int round = 0; round < 4; ++round) {
     replace_header();

@@ -193,6 +193,26 @@ TEST_F(UnresponsiveHolder, ACutOfficeBlocksNoDirectoryThatItHasStoppedChanging) 
   EXPECT_EQ(builder_.read_file("/ci/job-1/saved"), "data");
 }
 
+TEST_F(UnresponsiveHolder, ACutOfficeOnlyPinsAnAncestorWhoseModeItHasChanged) {
+  TestClient& holder = add_holder(caches_[0]);
+  ASSERT_OK(writer_.create_directory("/ci"));
+  ASSERT_OK(writer_.create_file("/ci/script", "old"));
+  cluster_.run_for(40s);
+  ASSERT_OK(holder.create_directory("/ci/job"));
+  for (int index = 0; index < 50; ++index) {
+    if (index == 10) {
+      ASSERT_OK(holder.set_attributes("/ci", {.mode = 0711}));
+    }
+    ASSERT_OK(holder.create_file("/ci/job/" + std::to_string(index)));
+    cluster_.run_for(100ms);
+  }
+  cluster_.cut_site(1);
+
+  builder_.set_timeout(30s);
+  EXPECT_EQ(builder_.read_file("/ci/script"), "old");
+  EXPECT_THAT(builder_.set_attributes("/ci", {.mode = 0777}), FailsWith(std::errc::timed_out));
+}
+
 TEST_F(UnresponsiveHolder, ABuildWithPausesInAnotherSessionsTreeStaysLocal) {
   ASSERT_OK(writer_.create_directory("/clone"));
   cluster_.run_for(40s);

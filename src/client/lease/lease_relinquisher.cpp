@@ -221,8 +221,13 @@ void LeaseRelinquisher::downgrade_idle_leases() {
       lower_to_shared(idle_keys, [this] { --unanswered_downgrade_count_; });
 }
 
-size_t LeaseRelinquisher::lower_to_shared(const RangeMap<bool>& keys, const Task& on_reply) {
+size_t LeaseRelinquisher::lower_to_shared(const RangeMap<bool>& keys, const Task& on_reply,
+                                          std::span<const InodeId> pinned_ids) {
   std::vector<proto::Lease> limits;
+  for (const InodeId inode_id : pinned_ids) {
+    limits.push_back(
+        make_lease(make_key_range(inode_id, kAccessPosition), proto::LEASE_MODE_PINNED));
+  }
   keys.visit_runs(kAllKeys, [&](const KeyRange& range, bool is_lowered) {
     if (is_lowered) {
       limits.push_back(make_lease(range, proto::LEASE_MODE_SHARED));

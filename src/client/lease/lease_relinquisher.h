@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <span>
 #include <vector>
 
 #include "client/cache/object_cache.h"
@@ -36,8 +37,10 @@ class LeaseRelinquisher {
   // changes stop, so that other sessions' path walks need no recall and do not wait for a cut
   // office.
   void record_shared_directory_change(InodeId directory_id);
-  // Returns the number of requests, and runs `on_reply` for each.
-  size_t lower_to_shared(const RangeMap<bool>& keys, const Task& on_reply);
+  // Returns the number of requests, and runs `on_reply` for each. Also lowers the access keys of
+  // `pinned_ids` to pins.
+  size_t lower_to_shared(const RangeMap<bool>& keys, const Task& on_reply,
+                         std::span<const InodeId> pinned_ids = {});
 
  private:
   size_t send_limits(const std::vector<proto::Lease>& limits, const Task& on_reply = [] {});

@@ -22,7 +22,7 @@ constexpr uint64_t kStepVisitCount = 4096;
 UnusedLeaseSweeper::UnusedLeaseSweeper(SessionContext& context, const EpochPipeline& pipeline,
                                        ObjectCache& cache, const LeaseAcquirer& acquirer,
                                        const InodeAllocator& allocator,
-                                       LeaseRelinquisher& relinquisher,
+                                       LeaseRelinquisher& relinquisher, ActivityTracker& activity,
                                        std::function<bool(InodeId)> is_needed)
     : context_(context),
       pipeline_(pipeline),
@@ -30,6 +30,7 @@ UnusedLeaseSweeper::UnusedLeaseSweeper(SessionContext& context, const EpochPipel
       acquirer_(acquirer),
       allocator_(allocator),
       relinquisher_(relinquisher),
+      activity_(activity),
       is_needed_(std::move(is_needed)),
       full_pass_time_(context.runtime.get_time()) {
   step_timer_.start_periodic(kStepInterval, [this] {
@@ -96,7 +97,7 @@ void UnusedLeaseSweeper::run_step() {
     return;
   }
   const std::deque<KeyRange>& own_ranges = allocator_.get_own_ranges();
-  RangeMap<bool> unused_keys;
+  UnusedLeases unused;
   for (uint64_t visit_count = 0; visit_count < kStepVisitCount && next_key_ < kAllKeys.end;
        ++visit_count) {
     const auto [run, mode] = cache_.get_leases().get_run(next_key_);
@@ -115,7 +116,7 @@ void UnusedLeaseSweeper::run_step() {
       Key uncached_begin = range.begin;
       const auto add_uncached_keys = [&](Key end) {
         if (lowers_uncached_keys && uncached_begin < end) {
-          unused_keys.assign_value({uncached_begin, end}, true);
+          unused.keys.assign_value({uncached_begin, end}, true);
         }
       };
       cache_.visit_inodes(range, [&](const Inode& inode) {
@@ -125,7 +126,7 @@ void UnusedLeaseSweeper::run_step() {
         // A mutation that waits for one lease must keep the others that it has acquired.
         // The kernel would have to drop the pages of a mapped file, even if it only reads them.
         if (!is_needed_(inode.inode_id) && inode.page_reservation == nullptr) {
-          add_unused_keys(inode, range, now, unused_keys);
+          add_unused_keys(inode, range, now, unused);
         }
       });
       add_uncached_keys(range.end);
@@ -139,8 +140,12 @@ void UnusedLeaseSweeper::run_step() {
     }
     ignores_demand_ = now - full_pass_time_ >= context_.options.exclusive_idle_timeout;
   }
-  unanswered_request_count_ =
-      relinquisher_.lower_to_shared(unused_keys, [this] { --unanswered_request_count_; });
+  // No reader has to recall these files any more, which would have shown that the work is finished.
+  for (const InodeId inode_id : unused.changed_file_ids) {
+    activity_.record_release(inode_id, proto::LEASE_MODE_SHARED);
+  }
+  unanswered_request_count_ = relinquisher_.lower_to_shared(
+      unused.keys, [this] { --unanswered_request_count_; }, unused.pinned_ids);
 }
 
 bool UnusedLeaseSweeper::update_change_history(const Inode& inode) {
@@ -165,11 +170,12 @@ bool UnusedLeaseSweeper::update_change_history(const Inode& inode) {
 }
 
 void UnusedLeaseSweeper::add_unused_keys(const Inode& inode, const KeyRange& run, TimePoint now,
-                                         RangeMap<bool>& keys) {
+                                         UnusedLeases& unused) {
   const auto add_range = [&](const KeyRange& range) {
     if (range.overlaps(run)) {
       PROBE("client.unused_lease_swept");
-      keys.assign_value({std::max(range.begin, run.begin), std::min(range.end, run.end)}, true);
+      unused.keys.assign_value({std::max(range.begin, run.begin), std::min(range.end, run.end)},
+                               true);
     }
   };
   const bool may_be_needed = !ignores_demand_ && now - demand_time_ < kUnusedTimeout;
@@ -179,11 +185,18 @@ void UnusedLeaseSweeper::add_unused_keys(const Inode& inode, const KeyRange& run
     return;
   }
   if (is_edge_backed) {
+    if (!inode.is_directory() && inode.last_change_sequence != 0) {
+      unused.changed_file_ids.push_back(inode.inode_id);
+    }
     add_range(make_object_range(inode.inode_id,
                                 inode.is_directory() ? kStatusPosition : kAccessPosition));
   }
   if (inode.is_directory() && !pin_expiry_times_.contains(inode.inode_id)) {
     add_range(make_key_range(inode.inode_id, kAccessPosition));
+  } else if (inode.is_directory() && is_edge_backed &&
+             run.contains(Key{inode.inode_id, kAccessPosition})) {
+    PROBE("client.ancestor_lowered_to_pin");
+    unused.pinned_ids.push_back(inode.inode_id);
   }
 }
 

@@ -5,8 +5,10 @@
 #include <cstddef>
 #include <deque>
 #include <functional>
+#include <vector>
 
 #include "client/lease/lease_relinquisher.h"
+#include "client/prefetch/activity_tracker.h"
 #include "client/prefetch/history.h"
 
 namespace epochfs::client {
@@ -18,7 +20,8 @@ class UnusedLeaseSweeper {
  public:
   UnusedLeaseSweeper(SessionContext& context, const EpochPipeline& pipeline, ObjectCache& cache,
                      const LeaseAcquirer& acquirer, const InodeAllocator& allocator,
-                     LeaseRelinquisher& relinquisher, std::function<bool(InodeId)> is_needed);
+                     LeaseRelinquisher& relinquisher, ActivityTracker& activity,
+                     std::function<bool(InodeId)> is_needed);
 
   // Reports that a mutation lacks a lease, or changes another session's object for the first time.
   // While that continues, the leases that a prefetch has obtained for changes stay, except in
@@ -37,12 +40,19 @@ class UnusedLeaseSweeper {
     bool is_resumed = false;  // It was changed again within `exclusive_idle_timeout`.
   };
 
+  // What one step lowers.
+  struct UnusedLeases {
+    RangeMap<bool> keys;                    // To shared mode.
+    std::vector<InodeId> pinned_ids;        // Their access keys, to pins.
+    std::vector<InodeId> changed_file_ids;  // Those in `keys` that the session has changed.
+  };
+
   void run_step();
   // Returns whether the session is still changing the object.
   bool update_change_history(const Inode& inode);
   void lower_evicted_leases();
   void add_unused_keys(const Inode& inode, const KeyRange& run, TimePoint now,
-                       RangeMap<bool>& keys);
+                       UnusedLeases& unused);
 
   SessionContext& context_;
   const EpochPipeline& pipeline_;
@@ -50,6 +60,7 @@ class UnusedLeaseSweeper {
   const LeaseAcquirer& acquirer_;
   const InodeAllocator& allocator_;
   LeaseRelinquisher& relinquisher_;
+  ActivityTracker& activity_;
   std::function<bool(InodeId)> is_needed_;  // By a waiting operation.
   TimePoint demand_time_;
   bool ignores_demand_ = false;  // In the current pass.

@@ -198,12 +198,7 @@ std::vector<InodeId> ActivityTracker::list_shared_directories(const proto::Recal
   return directory_ids;
 }
 
-void ActivityTracker::record_required_recall(InodeId inode_id, LeaseMode limit,
-                                             std::vector<InodeId>& unshared_directory_ids) {
-  // One operation may recall the keys of an object one after another.
-  if (std::exchange(last_required_id_, inode_id) == inode_id) {
-    return;
-  }
+void ActivityTracker::record_release(InodeId inode_id, LeaseMode limit) {
   const TimePoint now = context_.runtime.get_time();
   Inode* const recalled = cache_.find_inode(inode_id);
   for (const ActivityField field : {&DirectoryActivity::change, &DirectoryActivity::use}) {
@@ -220,7 +215,16 @@ void ActivityTracker::record_required_recall(InodeId inode_id, LeaseMode limit,
           is_above_activity || get_activity_time(*inode, field, now) > now - kActivityTimeout;
     }
   }
-  for (Inode* inode = recalled; inode != nullptr;
+}
+
+void ActivityTracker::record_required_recall(InodeId inode_id, LeaseMode limit,
+                                             std::vector<InodeId>& unshared_directory_ids) {
+  // One operation may recall the keys of an object one after another.
+  if (std::exchange(last_required_id_, inode_id) == inode_id) {
+    return;
+  }
+  record_release(inode_id, limit);
+  for (Inode* inode = cache_.find_inode(inode_id); inode != nullptr;
        inode = cache_.find_inode(inode->get_parent_id())) {
     if (get_activity(inode->inode_id).change.recall_weight >= kHandoverRecallWeight) {
       end_sharing(inode->inode_id, unshared_directory_ids);

@@ -21,6 +21,9 @@ class ActivityTracker {
 
   void record_read(const Inode& inode);
   void record_change(const Inode& inode, TimePoint now);
+  // Counts the lowering of the object's lease to `limit` towards a handover of the subtrees above
+  // it.
+  void record_release(InodeId inode_id, LeaseMode limit);
   // Reports a recall of the object that an operation of another session waits for.
   // Appends the directories above it that are thereby no longer shared: other sessions are taking
   // over the work beneath them.

@@ -80,8 +80,9 @@ Result<void> check_relinquish(const proto::RelinquishRequest& request,
                       static_cast<int>(update.kind()), update.inode_id());
   }
   for (const proto::Lease& limit : request.limits()) {
-    if (limit.mode() != proto::LEASE_MODE_NONE && limit.mode() != proto::LEASE_MODE_SHARED) {
-      return make_error(kInvalid, "limit mode={} is neither NONE nor SHARED",
+    if (limit.mode() != proto::LEASE_MODE_NONE && limit.mode() != proto::LEASE_MODE_SHARED &&
+        limit.mode() != proto::LEASE_MODE_PINNED) {
+      return make_error(kInvalid, "limit mode={} is not NONE, SHARED or PINNED",
                         static_cast<int>(limit.mode()));
     }
   }
