@@ -24,6 +24,8 @@ after a pending one. Objects that the session created keep their edge backing.
 The leases of evicted objects are lowered at once. One pass in 30 s also lowers the unused leases of a session
 that keeps changing further objects.
 
+Edge backing now ends 2 s after the last change; see [idle edge backing](../idle-edge-backing.md), which also times a build.
+
 ## What remains
 
 What a busy session has prefetched for changes since that pass still blocks the others. A change can return
