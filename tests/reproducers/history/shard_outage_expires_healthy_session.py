@@ -135,6 +135,7 @@ def run_case():
                 end="",
             )
         os.kill(leader_id, signal.SIGCONT)
+        assert cluster.count_locks("reclaimed") == 0, "a session has expired"
     return Outcome(
         not (lock_code == 0 or read_code != 0),
         "expected a refused flock and a finished read on healthy shards; got "

@@ -74,6 +74,7 @@ def run_case():
             for line in read_file(f"{cluster.directory}/log/{name}.log").decode().splitlines():
                 if " info " not in line:
                     print(f"{name}: {line[:200]}")
+        assert cluster.count_locks("reclaimed") == 0, "a session has expired"
         expected = f"read within {MAX_READ_SECONDS} s"
         actual = expected if seconds <= MAX_READ_SECONDS else f"read after {seconds:.0f} s"
         return f"{expected}, errors []", f"{actual}, errors {error_names}"

@@ -70,6 +70,7 @@ def run_case():
             for line in read_file(f"{cluster.directory}/log/{name}.log").decode().splitlines():
                 if " info " not in line:
                     print(f"{name}: {line[:200]}")
+        assert cluster.count_locks("reclaimed") == 0, "a session has expired"
         expected = f"write within {MAX_WRITE_SECONDS} s"
         actual = expected if seconds <= MAX_WRITE_SECONDS else f"write after {seconds:.0f} s"
         return f"{expected}, errors []", f"{actual}, errors {error_names}"

@@ -35,6 +35,7 @@ def run_case():
         assert time.monotonic() > start_time + 7, "flock has returned before the expiry"
         outcomes.append(get_outcome(os.write, descriptor, b"record\n"))
         outcomes.append(get_outcome(write_file, cluster.get_path(0, "unrelated"), b"data"))
+        assert cluster.count_locks("reclaimed") == 0, "the waiting call has counted as a lock"
         return ["ok"] * 3, outcomes
 
 

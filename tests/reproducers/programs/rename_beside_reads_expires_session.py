@@ -63,6 +63,7 @@ def run_case():
             if outcome != "ok":
                 break
         print(f"{len(durations)=} {max(durations)=:.1f}")
+        assert cluster.count_locks("reclaimed") == 0, "a session has expired"
         return {"has_stalled": False, "change": "ok", "unrelated_write": "ok"}, {
             "has_stalled": max(durations) > MAX_ROUND_SECONDS,
             "change": outcome,

@@ -63,6 +63,7 @@ def run_case():
         cpu_seconds = read_cpu_seconds(cluster.pids["mount-0"]) - cpu_seconds
         print(f"wait_seconds={time.monotonic() - heal_time:.1f} {cpu_seconds=:.1f}")
         print([line for line in cluster.read_log("server-0").splitlines() if "expir" in line])
+        assert cluster.count_locks("reclaimed") == 0, "a session has expired"
         return ("ok", "ok"), outcomes
 
 

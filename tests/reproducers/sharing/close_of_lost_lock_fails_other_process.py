@@ -53,14 +53,15 @@ def count_failed_writes(cluster):
 
 
 def run_case():
-    with start_cluster("--servers=1", "--mounts=1", "--rtt=4ms", "--lease=3s") as cluster:
+    with start_cluster("--servers=1", "--sites=2", "--rtt=4ms", "--lease=3s") as cluster:
         cluster.start_caller(hold_locks, cluster)
         require_within((cluster.work_directory / "locked").exists)
         cluster.flush_mount(0)
-        cluster.partition_nodes("site-0")
-        require_within(lambda: " expired at" in cluster.read_log("server-0"))
+        with open(cluster.get_path(1, "lock-0")) as lock_file:
+            cluster.partition_nodes("site-0")
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
         cluster.heal_partitions()
-        require_within(lambda: cluster.count_sessions(0) == 2)
+        require_within(lambda: cluster.count_locks("lost") == LOCK_COUNT)
         error_count = cluster.wait_for_caller(
             cluster.start_caller(count_failed_writes, cluster), 30
         )

@@ -64,6 +64,7 @@ def run_case():
             time.sleep(0.03)
         time.sleep(6)  # The expiry follows the first refused renewal by about one lease period.
         lock_outcome = get_outcome(fcntl.flock, other_lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        assert cluster.count_locks("reclaimed") == 0, "a session has expired"
         return make_outcome(
             max_seconds < MAX_READ_SECONDS and lock_outcome == "EAGAIN",
             f"reads below {MAX_READ_SECONDS} s, and EAGAIN from the other mount's flock",

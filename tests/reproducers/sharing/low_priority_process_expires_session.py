@@ -72,6 +72,7 @@ def run_case():
         for line in cluster.read_log("server-0").splitlines():
             if "no longer renewed" in line or " expired at" in line:
                 print(line)
+        assert cluster.count_locks("reclaimed") == 0, "a session has expired"
         return "the flock is held", "another mount took it" if is_lock_lost else "the flock is held"
 
 

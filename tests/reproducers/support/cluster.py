@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -79,6 +80,11 @@ class Cluster:
 
     def count_sessions(self, index):
         return self.read_log(f"mount-{index}").count("opened session_id=")
+
+    def count_locks(self, outcome):
+        """Counts the locks of ended sessions whose `outcome` was "lost" or "reclaimed"."""
+        logs = "".join(map(self.read_log, self.list_nodes("mount")))
+        return sum(map(int, re.findall(rf"{outcome} (\d+) file locks", logs)))
 
     def list_nodes(self, role):
         return sorted(name for name in self.command_lines if name.startswith(role))
