@@ -4,7 +4,7 @@ Trigger: 4 of 5 servers are upgraded from 0.3.0. Server 1 is stopped to get the 
 back. Meanwhile server 4 is upgraded. A mount saves small overwrites, and server 1 returns with
 0.3.0 and its intact disk. With --control server 4 keeps 0.3.0.
 
-Expected: another mount reads the saved content of each file.
+Expected: the format version stays 3, and another mount reads the saved content of each file.
 """
 
 import hashlib
@@ -47,9 +47,11 @@ def check_rollback():
         reader_path = cluster.get_mount_path(WRITER_COUNT)
         _, output = run_with_timeout(["sha256sum", *(reader_path / name for name in digests)], 30)
         intact_count = sum(digest in output for digest in digests.values())
+        format_version = cluster.get_admin_status()["format_version"]
         return Outcome(
-            intact_count == WRITER_COUNT,
-            f"expected {WRITER_COUNT} files with the saved content; got {intact_count}",
+            intact_count == WRITER_COUNT and format_version == 3,
+            f"expected {WRITER_COUNT} files with the saved content and format_version=3; "
+            f"got {intact_count} and {format_version=}",
         )
 
 

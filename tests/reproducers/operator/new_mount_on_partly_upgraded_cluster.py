@@ -5,8 +5,8 @@ Trigger: during a rolling upgrade, servers 1 and 2 run the current release and s
 `chmod -x` on a script, and then saves 10 files with fsync. No fault is injected. With --control all
 three servers are upgraded first.
 
-Expected: the mount is refused, or the program runs and every saved file is readable on another
-mount.
+Expected: the mount is refused. With --control the program runs, and every saved file is readable
+on another mount.
 """
 
 import os
@@ -78,7 +78,9 @@ def check_new_mount():
 
         new_path = cluster.work_directory / "new"
         if not mount_current_release(cluster, new_path):
-            return Outcome(not IS_CONTROL, "expected a refusal or no loss; got a refusal")
+            return Outcome(not IS_CONTROL, "the mount was refused")
+        if not IS_CONTROL:
+            return Outcome(False, "expected a refusal; got a mount")
         program_status, output = run_with_timeout(["env", new_path / "program"], 20)
         print(f"program: exit status {program_status} {output}")
 
@@ -100,7 +102,7 @@ def check_new_mount():
         lost_names = sorted(set(saved_names) - set(os.listdir(old_path / "work")))
         return Outcome(
             program_status == 0 and len(saved_names) == FILE_COUNT and not lost_names,
-            "expected a refusal, or exit status 0 and no loss; got a mount, exit status "
+            "expected exit status 0 and no loss; got exit status "
             f"{program_status}, "
             f"and {len(lost_names)} of {len(saved_names)} saved files lost",
         )

@@ -3,8 +3,8 @@
 Trigger: the cluster has format version 4. The machine of server 0 is replaced by one with an empty
 disk whose image still has release 0.3.0. With --control the replacement has the current release.
 
-Expected: the old server is refused, or is harmless. A file with saved small overwrites reads back
-as it was saved, and fsck is clean.
+Expected: the old server is refused. A file with saved small overwrites reads back as it was saved,
+and fsck is clean.
 """
 
 import hashlib
@@ -59,10 +59,12 @@ def check_old_server():
         print(output)
         print(f"server-0 is running: {is_process_running(cluster.pids['server-0'])}")
         print(cluster.read_log("server-0")[-600:])
+        healthy_ids = sorted(cluster.get_admin_status()["shards"][0]["healthy_servers"])
+        expected_ids = [0, 1, 2] if IS_CONTROL else [1, 2]
         return Outcome(
-            outcome == "the saved content" and fsck_status == 0,
-            f"expected the saved content and fsck status 0; got {outcome} and fsck status "
-            f"{fsck_status}",
+            outcome == "the saved content" and fsck_status == 0 and healthy_ids == expected_ids,
+            f"expected the saved content, fsck_status=0 and healthy_ids={expected_ids}; "
+            f"got {outcome}, {fsck_status=} and {healthy_ids=}",
         )
 
 
