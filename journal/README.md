@@ -96,6 +96,7 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 - [A model of the kernel under the FUSE code](kernel-model.md)
 - [The independent check of the promises](promise-check.md)
 - [Review of changed tests](test-review.md)
+- [Review of the tests that 0.4.0 changes](test-review-0.4.0.md)
 - [Design review](design-review.md)
 - [Last checks of 0.3.0](final-checks.md)
 - [The duration of test.sh](test-time.md)

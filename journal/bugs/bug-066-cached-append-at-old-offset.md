@@ -45,6 +45,9 @@ On an overloaded machine, that script had 18 wrong readers in 8 runs before the 
 `tests/reproducers/programs/write_back_zeroes_relocated_append.py` lost its record in 2 of 2 runs before the first, and in 0 of
 3 after.
 
+Since a mount needs root, that script appends with `io_submit`, whose flags the daemon does not know before the copy either.
+`misplaced_append_erases_saved_remote_write.py` now covers the write-back; see [the review](../test-review-0.4.0.md).
+
 ## Cost
 
 An append through `O_RDWR` after `fcntl`, or with `RWF_APPEND`, can fail with `EINTR` after another mount

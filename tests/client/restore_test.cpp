@@ -315,6 +315,25 @@ TEST_F(Restore, RecoveryIgnoresEpochsThatFollowAnUndoneChange) {
   EXPECT_THAT(cluster_.add_client().list_directory("/d").value(), ElementsAre("public"));
 }
 
+// The edge that does not return may have the only copy of a saved epoch.
+TEST_F(Restore, ASessionWithAnEmptiedAndAnAbsentEdgeWaits) {
+  TestClient& writer = add_writer(cluster_, "/d", {.client = {.home_shard_id = 1}});
+  write_file(writer, "/d/file");
+  const SessionId session_id = writer.get_status().session_id;
+  writer.crash_client();
+  copy_servers();
+  ASSERT_OK(add_client(1).get_attributes("/"));
+  for (uint32_t index = 0; index < 3; ++index) {
+    cluster_.get_edge(0, index).crash_host();
+  }
+  cluster_.get_edge(0, 0).replace_disk({});
+  cluster_.get_edge(0, 0).restart_host();
+  cluster_.get_edge(0, 1).restart_host();
+  restore_servers();
+  cluster_.run_for(100s);
+  EXPECT_EQ(cluster_.query_session(session_id).value().phase(), proto::SESSION_PHASE_RECOVERING);
+}
+
 TEST_F(Restore, TheOriginalRecoversASessionThatACopyHasRecovered) {
   TestClient& writer = add_writer(cluster_, "/d");
   write_file(writer, "/d/committed");

@@ -199,13 +199,18 @@ while not select.select([0], [], [], 0)[0]:
 
 
 @needs_root
-def test_store_saves_no_cached_append_at_an_old_offset(directories):
+@pytest.mark.parametrize("is_asynchronous", [False, pytest.param(True, marks=needs_x86_64)])
+def test_store_saves_no_cached_append_at_an_old_offset(directories, is_asynchronous):
     def append_records(path, flags, prefix):
         with open(os.open(path, flags), "wb", buffering=0) as file:
             fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
             for index in range(8):
                 barrier.wait(TIMEOUT_SECONDS)
-                file.write(b"%s%d " % (prefix, index))
+                record = b"%s%d " % (prefix, index)
+                if is_asynchronous and flags == os.O_RDWR:
+                    submit_write(file, record, 0, 0)
+                else:
+                    file.write(record)
 
     path, barrier = directories[0] / "file", threading.Barrier(2)
     path.write_bytes(b". ")

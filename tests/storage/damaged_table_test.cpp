@@ -82,7 +82,7 @@ TEST_P(DamagedTable, ScanOmitsOnlyTheIntervalsThatItReports) {
     // The metadata blocks at the end of a table are small.
     const uint64_t size_bytes = std::filesystem::file_size(table);
     for (uint64_t offset = 0; offset < size_bytes;
-         offset += size_bytes - offset > 1200 ? 9000 : 40) {
+         offset += size_bytes - offset > 1200 ? 3000 : 40) {
       std::filesystem::remove_all(copy);
       std::filesystem::copy(directory, copy);
       flip_bit(copy / table.filename(), offset);

@@ -11,16 +11,15 @@ import ctypes
 import mmap
 import os
 import random
-import struct
 import time
 
+from support.aio import create_context, submit_write
 from support.cluster import start_cluster
 from support.files import LIBC, read_file, write_file
-from support.io_uring import call_kernel, get_address
+from support.io_uring import call_kernel
 from support.runner import IS_CONTROL, run_reproducer
 
-SYS_MMAP, SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 9, 206, 208, 209
-IOCB_CMD_PWRITE = 1
+SYS_MMAP = 9
 FILE_COUNT = 4
 RECORD_COUNT = 8
 RECORD_BYTES = 24
@@ -31,25 +30,15 @@ class SharedState(ctypes.Structure):
     _fields_ = [("written_offset", ctypes.c_long), ("saved_count", ctypes.c_long)]
 
 
-def submit_write(context, descriptor, data, offset):
-    fields = (IOCB_CMD_PWRITE, descriptor, get_address(data), len(data), offset)
-    request = bytearray(struct.pack("16xH2xIQQq16x", *fields))
-    pointer, event = ctypes.c_long(get_address(request)), bytearray(32)
-    call_kernel(SYS_IO_SUBMIT, context, 1, get_address(pointer))
-    call_kernel(SYS_IO_GETEVENTS, context, 1, 1, get_address(event), 0)
-    return struct.unpack("4q", event)[2]
-
-
 def write_beyond_end(path, state):
     descriptor = os.open(path, os.O_RDWR)
-    context = ctypes.c_long()
-    call_kernel(SYS_IO_SETUP, 1, get_address(context))
+    context = create_context()
     while state.saved_count < RECORD_COUNT:
         offset = state.written_offset + GAP_BYTES
         if IS_CONTROL:
             result = os.pwrite(descriptor, b"w", offset)
         else:
-            result = submit_write(context.value, descriptor, bytearray(b"w"), offset)
+            result = submit_write(context, descriptor, bytearray(b"w"), offset)
         if result == 1:
             state.written_offset = max(state.written_offset, offset)
         time.sleep(random.random() * 0.02)

@@ -9,8 +9,15 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from support.aio import create_context, submit_write
 from support.files import get_outcome, write_file
 from support.processes import require_within
+
+
+def append_asynchronously(descriptor, data):
+    """The daemon learns only from the WRITE that this call appends."""
+    if (result := submit_write(create_context(), descriptor, data, 0)) < 0:
+        raise OSError(-result, os.strerror(-result))
 
 
 class BlockedAppend:
@@ -24,7 +31,7 @@ class BlockedAppend:
         self.cluster = cluster
         write_file(cluster.get_path(1, "buffer"), data)
         with open(cluster.get_path(2, "buffer"), "rb") as file:
-            buffer = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+            buffer = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
         self.descriptor = os.open(cluster.get_path(0, "file"), os.O_RDWR)
         fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_APPEND)
         self.remote_descriptor = os.open(cluster.get_path(1, "file"), os.O_RDWR)
@@ -32,7 +39,7 @@ class BlockedAppend:
         executor = ThreadPoolExecutor(1)
         self.thread_id = executor.submit(threading.get_native_id).result()
         cluster.send_signal("mount-2", signal.SIGSTOP)
-        self.outcome = executor.submit(get_outcome, os.write, self.descriptor, buffer)
+        self.outcome = executor.submit(get_outcome, append_asynchronously, self.descriptor, buffer)
         self.wait_for_sleep("request|folio")
         extend_file(self.remote_descriptor)
         self.wait_for_sleep("folio")

@@ -5,16 +5,8 @@ import multiprocessing
 import os
 import traceback
 
-from support.files import LIBC
-
 USER_ID = 61001
 OTHER_USER_ID = 61002
-PR_SET_DUMPABLE = 4
-
-
-def forbid_tracing():
-    """Denies the daemon access to /proc/PID/{fd,syscall}, as Yama's ptrace_scope=1 does."""
-    assert LIBC.prctl(PR_SET_DUMPABLE, 0, 0, 0, 0) == 0
 
 
 class UserProcess:
