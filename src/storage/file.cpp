@@ -151,15 +151,6 @@ Result<void> rename_durably(const std::filesystem::path& source,
   return sync_directory(destination.parent_path());
 }
 
-Result<void> exchange_durably(const std::filesystem::path& first_path,
-                              const std::filesystem::path& second_path) {
-  if (::renameat2(AT_FDCWD, first_path.c_str(), AT_FDCWD, second_path.c_str(), RENAME_EXCHANGE) <
-      0) {
-    return make_path_error(errno, "exchange", first_path);
-  }
-  return sync_directory(second_path.parent_path());
-}
-
 Result<void> retry_while_disk_is_full(const std::function<void()>& on_disk_full,
                                       const std::function<Result<void>()>& call) {
   Result<void> result = call();

@@ -66,9 +66,6 @@ class File {
 // Syncs only the parent of `destination`.
 [[nodiscard]] Result<void> rename_durably(const std::filesystem::path& source,
                                           const std::filesystem::path& destination);
-// Atomically exchanges two names that have the same parent.
-[[nodiscard]] Result<void> exchange_durably(const std::filesystem::path& first_path,
-                                            const std::filesystem::path& second_path);
 // Removes a file or a tree, if it exists.
 [[nodiscard]] Result<void> remove_durably(const std::filesystem::path& path);
 // Creates the missing components of the absolute `path` with mode 0700.

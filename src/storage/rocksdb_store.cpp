@@ -32,6 +32,17 @@ constexpr std::chrono::milliseconds kBacklogPollInterval(10);
 // little garbage those hold.
 constexpr double kMaxBlobGarbageRatio = GarbageCollector::kMaxBlobGarbageRatio;
 
+// The two databases of erase_all.
+Path get_new_path(const Path& directory) { return directory.string() + ".new"; }
+Path get_old_path(const Path& directory) { return directory.string() + ".old"; }
+
+Result<void> finish_interrupted_erasure(const Path& directory) {
+  ASSIGN_OR_RETURN(const bool has_database, check_existence(directory));
+  ASSIGN_OR_RETURN(const bool has_old_database, check_existence(get_old_path(directory)));
+  return has_database || !has_old_database ? Result<void>()
+                                           : rename_durably(get_new_path(directory), directory);
+}
+
 class RocksDbStore final : public DiskStore {
  public:
   RocksDbStore(Path directory, RocksDbStoreOptions options, const proto::DamageRecord& damage)
@@ -45,7 +56,7 @@ class RocksDbStore final : public DiskStore {
   }
 
   Result<void> open_files() {
-    RETURN_IF_ERROR(remove_durably(get_exchange_path()));
+    RETURN_IF_ERROR(remove_durably(get_old_path(directory_)));
     rocksdb::Options options = make_database_options(options_.memory_bytes);
     options.blob_file_size = options_.blob_file_bytes;
     // Level 0 is compacted at the size of the base level too.
@@ -134,15 +145,15 @@ class RocksDbStore final : public DiskStore {
     database_.acquire_handle()->DisableManualCompaction();
     const std::scoped_lock lock(replacement_mutex_);
     database_.close_database();
-    const Path exchange_path = get_exchange_path();
+    const Path new_path = get_new_path(directory_);
+    const Path old_path = get_old_path(directory_);
     retry_on_full_disk([&] {
-      return remove_durably(exchange_path).and_then([&] {
-        return create_rocksdb_store(exchange_path);
-      });
+      return remove_durably(new_path).and_then([&] { return create_rocksdb_store(new_path); });
     });
-    get_or_abort(exchange_durably(exchange_path, directory_));
+    retry_on_full_disk([&] { return rename_durably(directory_, old_path); });
+    retry_on_full_disk([&] { return rename_durably(new_path, directory_); });
     if (damage_.has_damage() && options_.retire_files) {
-      retry_on_full_disk([&] { return options_.retire_files(exchange_path); });
+      retry_on_full_disk([&] { return options_.retire_files(old_path); });
     }
     damage_.clear_damage();
     has_damaged_blobs_ = false;
@@ -152,9 +163,6 @@ class RocksDbStore final : public DiskStore {
 
  private:
   [[nodiscard]] const KeyValueReader& get_reader() const override { return reader_; }
-
-  // Holds the new database before the two are exchanged, and the old one afterwards.
-  [[nodiscard]] Path get_exchange_path() const { return directory_.string() + ".exchange"; }
 
   void retry_on_full_disk(const std::function<Result<void>()>& call) const {
     get_or_abort(retry_while_disk_is_full(options_.on_disk_full, call));
@@ -267,6 +275,7 @@ Result<void> create_rocksdb_store(const std::filesystem::path& directory) {
 
 Result<std::unique_ptr<DiskStore>> open_rocksdb_store(const std::filesystem::path& directory,
                                                       RocksDbStoreOptions options) {
+  RETURN_IF_ERROR(finish_interrupted_erasure(directory));
   // RocksDB reports this case as an invalid argument.
   ASSIGN_OR_RETURN(const bool exists, check_existence(directory / "CURRENT"));
   if (!exists) {

@@ -120,6 +120,14 @@ TEST_F(StorageDirectoryTest, DamagedDamageRecordMakesEveryKeyUnreadable) {
   EXPECT_FALSE(get_or_abort(open_directory())->get_store().read_value("key"));
 }
 
+TEST_F(StorageDirectoryTest, InterruptedErasureIsNoDamage) {
+  ASSERT_TRUE(create_rocksdb_store(path / "current/store.new"));
+  std::filesystem::rename(path / "current/store", path / "current/store.old");
+
+  EXPECT_FALSE(get_or_abort(open_directory())->has_retired_files());
+  EXPECT_THAT(list_files(path, ".blob"), IsEmpty());
+}
+
 TEST_F(StorageDirectoryTest, ErasureKeepsTheFilesOfADamagedStore) {
   std::unique_ptr<StorageDirectory> directory = get_or_abort(open_directory());
   directory->get_store().get_damage().require_replacement();
