@@ -65,6 +65,22 @@ Result<void> check_restore_plan(const proto::ClusterMap& map, const proto::Resto
   return {};
 }
 
+// An original of an older release checks no cluster id, so it would follow a leader of the test.
+Result<void> check_test_addresses(const proto::ClusterMap& backup_map,
+                                  const proto::ClusterMap& file_map) {
+  for (int server_id = 0; server_id < backup_map.server_addresses_size(); ++server_id) {
+    const std::string& address = backup_map.server_addresses(server_id);
+    if (!contains_server(backup_map.removed_server_ids(), server_id) &&
+        std::ranges::count(file_map.server_addresses(), address) != 0) {
+      return make_error(std::errc::invalid_argument,
+                        "the cluster file of a test needs other addresses than the original, but "
+                        "has address={} of its server_id={}",
+                        address, server_id);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> store_cluster_map(const std::filesystem::path& data_directory,
@@ -188,6 +204,9 @@ Result<void> restore_cluster_maps(const std::filesystem::path& data_directory,
                       "shard_count or replica_count");
   }
   RETURN_IF_ERROR(check_restore_plan(server_map, plan));
+  if (stored_map && plan.replaced_cluster_ids().empty()) {
+    RETURN_IF_ERROR(check_test_addresses(*stored_map, file_map));
+  }
   ASSIGN_OR_RETURN(auto directories, list_replica_paths(data_directory));
   directories.push_back(data_directory);
   for (const std::filesystem::path& directory : directories) {

@@ -113,6 +113,8 @@ def test_restore_refuses_bad_input_and_changes_nothing(start_cluster, tmp_path):
     assert "not the data directory of a server" in run_restore(tmp_path)
     (tmp_path / "damaged.plan").write_bytes(plan_path.read_bytes()[:-1])
     assert "is damaged" in run_restore(data_directory, plan=tmp_path / "damaged.plan")
+    error = run_restore(data_directory, authority_option, "--test", plan=tmp_path / "test.plan")
+    assert "other addresses than the original" in error
     assert (data_directory / "cluster-map").read_bytes() == original_map
     assert run_restore(data_directory) == ""
     assert "needs a new plan" in run_restore(data_directory)
