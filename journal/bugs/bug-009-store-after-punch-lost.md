@@ -19,18 +19,22 @@ Such a fill waits until the call has returned. If the kernel stack shows that th
 a read-ahead fails, and a single page gets its previous content, so that its stores precede the punch. A
 write-back of that page gets the effect of the punch.
 
-Without root, the system call and the wait channel of the thread replace its stack. The previous content
+The previous content of a range of up to 4 MiB is kept whole, unless five downloads of it do not suffice. Otherwise it
 is kept for the first 1 MiB and for the blocks that were filled last, up to 4 MiB.
 
 ## Tests
 
-`tests/reproducers/history/store_after_hole_punch_lost.py` passes, also with `--partial-page`,
-`--unprivileged` and `--large-hole`.
+`tests/reproducers/history/store_after_hole_punch_lost.py` passes, also with `--partial-page`
+and `--large-hole`.
+
+`test_store_to_an_unread_page_during_its_zeroing_is_kept` lost the store in a range of 2 MiB in 5 of 5 runs before such a range
+was kept whole, and in 0 of 5 after. Its first version was wrong twice. Its fault was a read-ahead, which the daemon fails, so it
+passed in 12 of 12 runs without the fix. It also rejected a right result, the load of the previous content.
 
 ## Cost
 
 A punch of a file that has had pages while open with `O_RDWR` first reads up to 4 MiB of its range. Beside
-a fault in a partial page, or without root, it takes over 100 ms.
+a fault in a partial page, it takes over 100 ms.
 
 ## Failed attempts
 
@@ -51,5 +55,26 @@ The store can be lost in any other block, but only while the punch has not retur
   is dirty. So the daemon must answer that fill before the punch can end.
 - After an error, `filemap_fault` repeats the fill only once, and then raises `SIGBUS`.
 
-That leaves only the previous content as a right answer. Keeping more of it starved the punch (bug 523), and keeping all
-would download the whole range. `test_store_to_an_unread_page_during_its_zeroing_is_kept` is the expected failure.
+That leaves only the previous content as a right answer. The case of 8 MiB in that test is the expected failure, and lost the store
+in 5 of 5 runs.
+
+## Attempts to keep the whole previous content
+
+Two versions downloaded the whole range before the punch. Each figure is from one run of a `-O1` build on an overloaded machine, with
+a round trip of 60 ms, no bandwidth limit and `memory_limit=100MiB`. The mount had read one byte of the file through `O_RDWR`.
+
+| Range | Bounded content | Whole, in the block cache | Whole, copied in parts of 4 MiB |
+|---|---|---|---|
+| 2 MiB | 0.17 s | 0.18 s | 0.17 s |
+| 4 MiB | 0.15 s | 0.21 s | 0.22 s |
+| 16 MiB | 0.16 s | No return in 30 s | 0.65 s |
+| 128 MiB | 0.15 s, peak memory 34 MiB | Not run | 5.1 s, peak memory 185 MiB |
+| The script of bug 523 | Passes | No return in 30 s | Passes |
+
+The first probably never has all blocks cached at once. The second works, but its time and memory grow with the range, and exceed
+`memory_limit`. At that rate, a punch of 100 GiB in a disk image would take over an hour and 100 GiB. The kernel reports no `mmap`,
+so programs without a mapping would pay that too. Only its result up to 4 MiB was kept.
+
+A fix for all sizes must fetch a block only when a fill needs it, which is after the servers may have committed the punch. So they
+would have to keep and serve the punched blocks until the mount reports the return of the call or loses its session. That needs a
+stored record, a request that reads it, and a later release of the space.

@@ -350,18 +350,31 @@ def test_mapping_matches_the_file_after_a_write_was_killed_without_a_request(
 STORE_AFTER_LOAD_OF_ZERO = """
 import mmap, os, time
 mapping = mmap.mmap(1, 0)
+mapping.madvise(mmap.MADV_RANDOM)  # After a failed read-ahead, the punch precedes the next fill.
 os.write(2, b"r")
 os.read(0, 1)
-mapping[-1] = mapping[-1] + 1
+loaded_byte = mapping[-1]
+mapping[-1] = 1
 time.sleep(0.5)
 mapping.flush()
+os._exit(loaded_byte)
 """
 
 
 @needs_root
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="bug 9: the page was not read recently")
-def test_store_to_an_unread_page_during_its_zeroing_is_kept(shared_cluster, directories):
-    size_bytes = 2 << 20
+@pytest.mark.parametrize(
+    "size_bytes",
+    [
+        2 << 20,
+        pytest.param(
+            8 << 20,
+            marks=pytest.mark.xfail(raises=pytest.fail.Exception, reason="bug 9: over 4 MiB"),
+        ),
+    ],
+)
+def test_store_to_an_unread_page_during_its_zeroing_is_kept(
+    shared_cluster, directories, size_bytes
+):
     (directories[0] / "file").write_bytes(b"." * size_bytes)
     command = [sys.executable, "-Ic", STORE_AFTER_LOAD_OF_ZERO]
     with (
@@ -389,12 +402,15 @@ def test_store_to_an_unread_page_during_its_zeroing_is_kept(shared_cluster, dire
             )
             os.statvfs(directories[0])  # This request follows the FALLOCATE.
             storer.stdin.close()
-            wait_until(lambda: "folio" in Path(f"/proc/{storer.pid}/wchan").read_text())
+            wait_until(lambda: "request" in Path(f"/proc/{storer.pid}/wchan").read_text())
         assert zeroing.result() == 0
-        exit_code = storer.wait(TIMEOUT_SECONDS)
+        loaded_byte = storer.wait(TIMEOUT_SECONDS)
+        assert loaded_byte in (0, ord("."))
         last_byte = os.pread(watcher.fileno(), 1, size_bytes - 1)
-        if (exit_code, last_byte) != (0, b"\1"):
-            pytest.fail(f"the store is lost: {exit_code=} {last_byte=}")
+        assert last_byte in (b"\0", b"\1")
+        # After a load of the previous content, the store may precede the zeroing.
+        if loaded_byte == 0 and last_byte != b"\1":
+            pytest.fail(f"the store is lost: {loaded_byte=} {last_byte=}")
 
 
 @pytest.mark.parametrize("is_asynchronous", [False, True])
