@@ -28,8 +28,9 @@ read-ahead.
 `tests/reproducers/programs/store_after_read_ahead_zeroes_saved_record.py` loses 0 of 10 records. The
 kernel model sends the GETXATTR, and no longer excuses the gap of an announced write.
 
-`AKilledWriteBeyondAnOutdatedSizeZeroesNoData` covers the killed write, by the source of Linux 6.12. On Linux
-7.3 that write did not sleep on the fill, so no cluster test shows it.
+`AKilledWriteBeyondAnOutdatedSizeZeroesNoData` covers the killed write, by the source of Linux 6.12. No cluster
+test shows it, because such a write does not zero the gap on Linux 7.3. There, a byte that a mapping had stored beyond the end
+survived a write that was killed in its GETXATTR, and was zeroed by one that was not killed.
 
 Without `follow_killed_write`, that test loads zeros in the model of Linux 6.18.
 
@@ -51,3 +52,6 @@ A caller outside the daemon's PID namespace is refused, so it cannot open a file
 fails before the copy. Only if that write is also killed before the daemon has read its GETXATTR does it still zero the gap.
 No daemon can prevent that. In Linux 6.12, `request_wait_answer` (fs/fuse/dev.c) withdraws the request, and
 `fuse_perform_write` (fs/fuse/file.c) calls `truncate_pagecache_range` before it sends another.
+
+`AKilledWriteOfAHiddenCallerZeroesNoData` in `tests/kernel_model/page_cache_race_test.cpp` is the expected failure. The same steps
+with a real daemon in its own PID namespace lost nothing on Linux 7.3.

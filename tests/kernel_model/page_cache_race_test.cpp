@@ -168,12 +168,13 @@ class PageCacheRace : public testing::TestWithParam<int> {
   }
 
   // Returns the start of a page on whose fill a killed write has slept.
-  std::string load_beside_killed_write() {
+  std::string load_beside_killed_write(bool is_hidden = false) {
     extend_on_other_mount();
     mount_.set_paused(true);
     start_thread(0ms, [&](Thread&) { std::ignore = access_mapping(file_, 0, /*is_store=*/false); });
     start_thread(1ms, [&](Thread& thread) {
       thread.signal = Signal::kFatal;
+      thread.is_hidden = is_hidden;
       EXPECT_FALSE(write_file(file_, kPageBytes, "d"));
     });
     cluster_.run_for(5ms);
@@ -1044,6 +1045,15 @@ TEST_P(PageCacheRace, AKilledSubmissionForAnotherFileFailsNoFill) {
 
 TEST_P(PageCacheRace, AKilledWriteBeyondAnOutdatedSizeZeroesNoData) {
   EXPECT_EQ(load_beside_killed_write(), "abb");
+}
+
+TEST_P(PageCacheRace, AKilledWriteOfAHiddenCallerZeroesNoData) {
+  const std::string data = load_beside_killed_write(/*is_hidden=*/true);
+  if (GetParam() < kStableFixesVersion) {  // Such a kernel does not zero the gap.
+    EXPECT_EQ(data, "abb");
+  } else {
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(data, "abb") << "bug 7", R"(a\0\0)");
+  }
 }
 
 TEST_P(PageCacheRace, AStoreDoesNotUndoAWriteThatRefilledItsOwnPage) {

@@ -38,7 +38,8 @@ Thread* find_thread(std::string_view name) {
 std::vector<pid_t> list_thread_ids() {
   std::vector<pid_t> thread_ids;
   for (const auto& [thread_id, thread] : get_all_threads()) {
-    if (thread_id / kThreadIdsPerMachine == running_thread_id / kThreadIdsPerMachine) {
+    if (!thread->is_hidden &&
+        thread_id / kThreadIdsPerMachine == running_thread_id / kThreadIdsPerMachine) {
       thread_ids.push_back(thread_id);
     }
   }

@@ -31,6 +31,7 @@ struct Thread {
   pid_t id;
   std::string name;
   bool is_daemon = false;  // A thread of the mount's process.
+  bool is_hidden = false;  // Outside the daemon's PID namespace, so list_thread_ids omits it.
   uid_t user_id = 0;
   Signal signal = Signal::kNone;
   // If nonzero, the thread is preempted wherever possible, and stays runnable for this long.
