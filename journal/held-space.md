@@ -57,7 +57,7 @@ overdraft. With the overdraft exhausted, it proceeds only if the whole file is s
 |---|---|
 | Shorten a refused write to what is reserved | The kernel has already copied the rest, and a dirty page after the hole would still apply it. |
 | Hold 1 MiB before each WRITE, without any range | Only a short count stops a call before its next part, and that cuts off copied data. Overwrites would also fail on a full file system. |
-| Complete a refused write from the overdraft | Programs without mappings would exhaust it, and reads of holes then fail. |
+| Complete each refused write from the overdraft | Programs without mappings would exhaust it, and reads of holes then fail. Only a write into a dirty page is completed ([bug 651](bugs/bug-651-refused-write-overwrites-saved-data.md)). |
 | Reserve the upper bound of a `sendfile` | Its count is often 2 GiB, which would refuse small copies. |
 | Record in the status whether a file has holes | The listed holes omit the tails of blocks, and stored files would lack the new field. |
 

@@ -1,6 +1,6 @@
 # Bug 651: a write that fails with ENOSPC overwrites saved data
 
-Status: fixed for `write`, `pwrite` and their vectored forms.
+Status: fixed. For a write with an unknown range, that holds while the overdraft lasts.
 
 Found by an independent tester (a model).
 
@@ -22,13 +22,19 @@ are dropped after the reply, as after an error.
 
 The announcement reserves the part below that end, or fails the call before its copy; see [The space that cached pages need](../held-space.md).
 
+A spliced, asynchronous or 32-bit write has no known range, so it may proceed without space. A store during that call then
+applied 4,095 bytes of it in the kernel model. After its `ENOSPC`, the daemon now drops its pages before the reply, and applies
+it from the overdraft up to the last page that was written back since its admission. It takes the content of those write-backs,
+which includes the stores. The drop omits a partial last page, as bug 655 requires, so that page counts as dirty if a fill may
+have made it valid. Without any such page the call fails, and uses no overdraft.
+
 ## What remains
 
 By the code, the call can still change bytes beyond its count in a dirty page. None of these was reproduced:
 
-- A spliced, asynchronous or 32-bit write finds the file system full, and a store to its range falls between the announcement and the
-  drop of its pages.
-- The write fails for another reason than space.
+- One write with an unknown range and the stores beside it exceed the session's overdraft of at least 4 MiB. It continues past a
+  part of 1 MiB only if the last page of that part is dirty.
+- The write fails for another reason than space (bug 25).
 
 ## Failed attempts
 
@@ -47,9 +53,9 @@ of a block. It raised the median overwrite of 4 KiB in a sparse file from 108 to
 `ENOSPC`; it now also accepts a short count, and compares the whole file with that count and the store. It passes
 with `--after-hole`, `--write` and `--writev` too, and so does `refused_write_in_partial_block_overwrites_data.py`.
 `tests/kernel_model/full_file_system_test.cpp` covers the tail of a block, a spliced write, and the second part of an
-asynchronous one.
+asynchronous one. Its three tests named `*ChangesOnlyItsCount` store during a write with an unknown range.
 
 ## Cost
 
 A write across the end of the file makes one more attempt, and returns a short count even if no page is dirty. Each cached
-write to a file that may have holes reads `/proc`.
+write to a file that may have holes reads `/proc`. A refused write with an unknown range asks for space once more.

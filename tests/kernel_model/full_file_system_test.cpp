@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <optional>
 #include <string>
 
 #include "base/probe.h"
@@ -102,8 +103,8 @@ class FullFileSystem : public testing::TestWithParam<int> {
     return page.has_value();
   }
 
-  // Each file gets a refused write of 1 MiB, and a store to each block of it as soon as that write
-  // has changed the pages or returned.
+  // Each file gets a write of 1 MiB, and a store to each block of it as soon as that write has
+  // changed the pages or returned. Only a write with an unknown range may use the overdraft.
   void check_stores_to_refused_writes(int call_number) {
     constexpr size_t kFileCount = 12;  // The stores exceed the overdraft and the session's credit.
     while (files_.size() < kFileCount) {
@@ -111,18 +112,20 @@ class FullFileSystem : public testing::TestWithParam<int> {
     }
     fill_file_system();
     int64_t store_count = 0;
-    std::deque<bool> return_flags;
+    std::deque<std::optional<bool>> success_flags;
     for (const File& file : files_) {
-      bool* has_returned = &return_flags.emplace_back(false);
+      std::optional<bool>* has_succeeded = &success_flags.emplace_back();
       start_thread([=, this, &file] {
         machine_.scheduler.get_current_thread().write_call_number = call_number;
-        EXPECT_THAT(write_file(file, 0, std::string(kMiB, 'w')),
-                    FailsWith(std::errc::no_space_on_device));
-        *has_returned = true;
+        const Result<void> result = write_file(file, 0, std::string(kMiB, 'w'));
+        if (!result || call_number == SYS_pwrite64) {
+          EXPECT_THAT(result, FailsWith(std::errc::no_space_on_device));
+        }
+        *has_succeeded = result.has_value();
       });
       start_thread([=, this, &file, &store_count] {
         machine_.scheduler.wait_until(
-            "copy", [&] { return *has_returned || !file.get_inode().pages.empty(); });
+            "copy", [&] { return has_succeeded->has_value() || !file.get_inode().pages.empty(); });
         for (uint64_t offset = kBlockBytes - 1; offset < kMiB; offset += kBlockBytes) {
           store_count += store_byte(file, offset) ? 1 : 0;
         }
@@ -131,7 +134,9 @@ class FullFileSystem : public testing::TestWithParam<int> {
     }
     run_thread();
     for (size_t index = 0; index < kFileCount; ++index) {
-      store_count -= std::ranges::count(remote_.read_file(get_path(index)).value(), 's');
+      const std::string content = remote_.read_file(get_path(index)).value();
+      store_count -= std::ranges::count(content, 's');
+      EXPECT_EQ(std::ranges::count(content, success_flags[index].value() ? '\0' : 'w'), 0);
     }
     EXPECT_EQ(store_count, 0);
   }
@@ -151,6 +156,28 @@ class FullFileSystem : public testing::TestWithParam<int> {
       ASSERT_OK(sync_file(file));
     });
     EXPECT_TRUE(remote_.read_file(get_path(0)) == expected);
+  }
+
+  // Writes `size_bytes` at offset 0 of a file whose only stored page is at `kBlockBytes`, and
+  // stores to that page after the copy. Exactly the returned count must have the data of the write.
+  void check_store_during_write(int call_number, uint64_t size_bytes) {
+    const File& file = add_sparse_file(kMiB, kBlockBytes, std::string(kPageBytes, 'o'));
+    fill_file_system();
+    std::string expected = remote_.read_file(get_path(0)).value();
+    uint64_t written_bytes = 0;
+    start_thread([&] {
+      machine_.scheduler.get_current_thread().write_call_number = call_number;
+      std::ignore = write_file(file, 0, std::string(size_bytes, 'w'), written_bytes);
+    });
+    run_thread([&] {
+      machine_.scheduler.wait_until("copy", [&] { return !file.get_inode().pages.empty(); });
+      ASSERT_TRUE(store_byte(file, kBlockBytes));
+    });
+    run_thread([&] { ASSERT_OK(sync_file(file)); });
+    expected.replace(0, written_bytes, written_bytes, 'w')[kBlockBytes] = 's';
+    const std::string actual = remote_.read_file(get_path(0)).value();
+    EXPECT_EQ(std::ranges::count(actual, 'w'), std::ranges::count(expected, 'w'));
+    EXPECT_TRUE(actual == expected);
   }
 
   SimulatedCluster cluster_{{.server_count = 1,
@@ -208,6 +235,52 @@ TEST_P(FullFileSystem, TheRefusedSecondPartOfAnAsynchronousWriteChangesNoDirtyPa
     ASSERT_OK(sync_file(file));
   });
   EXPECT_EQ(std::ranges::count(remote_.read_file(get_path(0)).value(), 'w'), kMiB);
+}
+
+TEST_P(FullFileSystem, ASplicedWriteBesideAStoreChangesOnlyItsCount) {
+  check_store_during_write(SYS_splice, 2 * kBlockBytes);
+}
+
+TEST_P(FullFileSystem, AnAsynchronousWriteWithALockedPageBesideAStoreChangesOnlyItsCount) {
+  check_store_during_write(SYS_io_uring_enter, (2 * kBlockBytes) + 1);
+}
+
+// The store dirties the partial last page between the announcement and the copy.
+TEST_P(FullFileSystem, AnAsynchronousWriteIntoAFilledLastPageChangesOnlyItsCount) {
+  const File& file = add_sparse_file(kMiB, kBlockBytes, std::string(kBlockBytes, 'o'));
+  fill_file_system();
+  std::string expected = remote_.read_file(get_path(0)).value();
+  const uint64_t admission_count = get_probe_counter("fuse.unreserved_write_admitted");
+  uint64_t written_bytes = 0;
+  start_thread([&] {
+    machine_.scheduler.get_current_thread().write_call_number = SYS_io_uring_enter;
+    machine_.scheduler.get_current_thread().scheduling_delay = 300ms;
+    std::ignore = write_file(file, 0, std::string(kBlockBytes + 8, 'w'), written_bytes);
+  });
+  run_thread([&] {
+    machine_.scheduler.wait_until("admission", [&] {
+      return get_probe_counter("fuse.unreserved_write_admitted") != admission_count;
+    });
+    ASSERT_TRUE(store_byte(file, kBlockBytes + 8));
+    EXPECT_FALSE(file.get_inode().pages.contains(0));
+  });
+  run_thread([&] { ASSERT_OK(sync_file(file)); });
+  expected.replace(0, written_bytes, written_bytes, 'w')[kBlockBytes + 8] = 's';
+  EXPECT_TRUE(remote_.read_file(get_path(0)) == expected);
+}
+
+TEST_P(FullFileSystem, AnAsynchronousWriteWithoutStoresUsesNoOverdraft) {
+  const File& file = add_sparse_file(kMiB);
+  fill_file_system();
+  run_thread([&] {
+    machine_.scheduler.get_current_thread().write_call_number = SYS_io_uring_enter;
+    for (const uint64_t size_bytes : {kBlockBytes, kBlockBytes + 1, kBlockBytes + 2}) {
+      ASSERT_OK(read_file(file, kBlockBytes, 1));
+      EXPECT_THAT(write_file(file, 0, std::string(size_bytes, 'w')),
+                  FailsWith(std::errc::no_space_on_device));
+    }
+  });
+  EXPECT_EQ(std::ranges::count(remote_.read_file(get_path(0)).value(), 'w'), 0);
 }
 
 TEST_P(FullFileSystem, AnOverwriteInASparseFileNeedsNoSpace) {

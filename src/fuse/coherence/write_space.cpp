@@ -7,6 +7,7 @@
 
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -14,6 +15,7 @@
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
+#include "fuse/coherence/page_ranges.h"
 #include "fuse/process/call_registers.h"
 #include "fuse/process/thread_status.h"
 #include "fuse/process/write_calls.h"
@@ -114,8 +116,8 @@ Result<void> Coherence::reserve_next_part(Request& write, client::Operation& ope
   return {};
 }
 
-// Admits a write without space, whose unknown range may need none. Its pages are clean during the
-// copy, and the overdraft covers the stores to them, because one file at a time has such pages.
+// Admits a write without space, whose unknown range may need none. Its pages are dropped before the
+// copy, and the overdraft covers later stores to them, because one file at a time has such pages.
 Result<void> Coherence::admit_unreserved_write(Request& request, InodeId inode_id) {
   if (unreserved_write_.first != 0 && unreserved_write_.first != inode_id) {
     return poll_request(request);
@@ -132,6 +134,7 @@ Result<void> Coherence::admit_unreserved_write(Request& request, InodeId inode_i
   }
   PROBE("fuse.unreserved_write_admitted");
   unreserved_write_ = {inode_id, request.arrival_sequence};
+  written_back_ranges_.clear();
   kernel_.pass_inode_lock(inode_id, [this, write = unreserved_write_] {
     drop_pages(write.first, kAllPages, [this, write] {
       if (unreserved_write_ == write) {
@@ -140,6 +143,77 @@ Result<void> Coherence::admit_unreserved_write(Request& request, InodeId inode_i
     });
   });
   return {};
+}
+
+void Coherence::record_write_back(const Request& write_back, std::string_view data) {
+  if (unreserved_write_.first != write_back.file_id) {
+    return;
+  }
+  const ByteRange& range = write_back.range;
+  add_range(written_back_ranges_, range);
+  const Activity* activity = find_activity(write_back.file_id);
+  if (activity == nullptr) {
+    return;
+  }
+  for (const RequestPointer& write : activity->held_requests) {
+    if (write->kind != RequestKind::kCachedWrite || may_have_refilled_page(*write)) {
+      continue;
+    }
+    for (uint64_t offset = range.begin; offset < range.end; offset += options_.page_bytes) {
+      const uint64_t begin = std::max(offset, write->range.begin);
+      const uint64_t end = std::min({offset + options_.page_bytes, range.end, write->range.end});
+      if (begin < end) {
+        write->written_back_parts[begin - write->range.begin] =
+            data.substr(begin - range.begin, end - begin);
+      }
+    }
+  }
+}
+
+// Follows the ENOSPC of `range`, a prefix of `write`, and returns whether `write` will be resumed.
+// The write-back of a dirty page applies the data below the kernel's size even after an error.
+// Restoring the previous bytes would undo stores, so the count must include each such page.
+bool Coherence::retry_refused_write(Request& write, const ByteRange& range) {
+  uint64_t end_offset = inodes_.find_inode(write.file_id)->reported.size_bytes;
+  if (range.end <= end_offset) {
+    if (unreserved_write_.first != write.file_id || write.may_overdraw) {
+      return false;
+    }
+    if (!std::exchange(write.has_dropped_refused_pages, true)) {
+      write.is_loading = true;
+      drop_unlocked_pages(write);
+      return true;
+    }
+    end_offset = find_exposed_end_offset(write, range);
+    write.may_overdraw = true;
+  }
+  if (end_offset <= range.begin) {
+    return false;
+  }
+  if (end_offset < write.range.end) {
+    PROBE("fuse.refused_write_shortened");
+    write.short_write_bytes = end_offset - range.begin;
+  }
+  write.is_loading = true;
+  post_task(make_resume_task(write));
+  return true;
+}
+
+// Returns the end of the last page in `range` that has been written back or may still be, or 0.
+// After drop_unlocked_pages, only a partial last page that a fill has made valid can be dirty.
+uint64_t Coherence::find_exposed_end_offset(const Request& write, const ByteRange& range) {
+  if (const std::optional<ByteRange> page = find_locked_page(write);
+      page && page->begin < range.end && may_have_pages(write.file_id, *page) &&
+      overlaps_any(filled_ranges_[write.file_id], *page)) {
+    return range.end;
+  }
+  uint64_t end_offset = 0;
+  for (const ByteRange& written_range : written_back_ranges_) {
+    if (are_overlapping(written_range, range)) {
+      end_offset = std::max(end_offset, std::min(written_range.end, range.end));
+    }
+  }
+  return end_offset;
 }
 
 }  // namespace epochfs::fuse

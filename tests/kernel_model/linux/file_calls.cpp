@@ -358,13 +358,19 @@ Result<std::string> read_file(const File& file, uint64_t offset, uint64_t size_b
 // fuse_direct_write_iter or fuse_perform_write, then fuse_write_update_attr. generic_write_checks
 // starts an append at the kernel's size, without a GETATTR.
 Result<void> write_file(const File& file, uint64_t offset, std::string_view data) {
+  uint64_t written_bytes = 0;
+  return write_file(file, offset, data, written_bytes);
+}
+
+Result<void> write_file(const File& file, uint64_t offset, std::string_view data,
+                        uint64_t& written_bytes) {
   Inode& inode = file.get_inode();
   const Semaphore::Guard lock = lock_inode(inode);
   if ((file.handle->info.flags & O_APPEND) != 0) {
     offset = inode.get_size_bytes();
   }
   Result<void> result;
-  uint64_t written_bytes = 0;
+  written_bytes = 0;
   inode.machine.scheduler.get_current_thread().descriptor_flags = file.handle->info.flags;
   if (file.handle->info.direct_io != 0) {
     result = write_directly(file, offset, data);

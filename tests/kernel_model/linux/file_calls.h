@@ -37,6 +37,9 @@ Result<void> truncate_file(const File& file, uint64_t size_bytes);
 Result<std::string> read_file(const File& file, uint64_t offset, uint64_t size_bytes);
 // With O_APPEND, `offset` is ignored. A write that fails may have written a prefix.
 Result<void> write_file(const File& file, uint64_t offset, std::string_view data);
+// Also sets `written_bytes` to the length of that prefix.
+Result<void> write_file(const File& file, uint64_t offset, std::string_view data,
+                        uint64_t& written_bytes);
 
 // Fails with ENODEV if the handle allows no shared mapping.
 Result<void> map_file(File& file);
