@@ -1,6 +1,6 @@
 # Bug 1001: an emptied server follows a server that a restore has missed
 
-Status: open.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -12,6 +12,25 @@ it stays `down` after `admin add-server`. Its log advises to empty it again. No 
 
 Release 0.3.0 has no `epochfs restore`.
 
+## Cause
+
+By the code: an empty server has no cluster id, and the restored servers do not know its address. `confirm_history` counts the server itself, so the
+missed server's offer completes a majority of the abandoned placement.
+
+## Fix
+
+`epochfs restore --emptied` stores the plan's cluster id in the emptied directory, and the procedure now has that step.
+
+| Rejected option | Reason |
+|---|---|
+| `confirm_history` omits the server itself | An emptied server with one surviving peer would get no map. A missed server can also be a majority alone. |
+| A restored server's probe makes it erase its replicas | An added server that is in the backup but was missed would lose the last copy of the abandoned changes. |
+| `restore` accepts any empty directory | It would no longer report a backup that was not copied. |
+
+## What remains
+
+The symptom recurs if the operator misses a server and also omits that step. The log then advises to empty the directory again.
+
 ## Tests
 
-`tests/reproducers/operator/emptied_server_joins_missed_server.py` showed it in 2 of 2 runs. The control passed.
+`tests/reproducers/operator/emptied_server_joins_missed_server.py` passes with `--emptied`, and is an expected failure without it.

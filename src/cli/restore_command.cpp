@@ -11,6 +11,7 @@
 #include "cli/command.h"
 #include "config/cluster_config.h"
 #include "config/stored_cluster_map.h"
+#include "model/restore_plan.h"
 #include "net/certificate_authority.h"
 #include "storage/file.h"
 
@@ -23,6 +24,7 @@ struct RestoreOptions {
   std::filesystem::path authority_directory;
   bool is_replacement = false;
   bool is_test = false;
+  bool are_directories_emptied = false;
   std::map<ServerId, std::string> server_addresses;
   std::vector<std::string> data_directories;
 };
@@ -81,6 +83,17 @@ Result<void> restore_directory(const std::filesystem::path& directory,
   return config::restore_cluster_maps(directory, file_map, plan);
 }
 
+// Without a cluster id, the server would accept the map of a server that the restore has missed.
+Result<void> assign_cluster_id(const std::filesystem::path& directory,
+                               const proto::ClusterMap& file_map, const proto::RestorePlan& plan) {
+  ASSIGN_OR_RETURN(const auto replica_paths, config::list_replica_paths(directory));
+  if (!replica_paths.empty() || std::filesystem::exists(directory / "cluster-map")) {
+    return make_error(std::errc::directory_not_empty,
+                      "--emptied needs a data directory without a replica or a cluster map");
+  }
+  return config::store_cluster_map(directory, apply_restore_plan(file_map, plan));
+}
+
 Result<void> run_restore(const RestoreOptions& options) {
   ASSIGN_OR_RETURN(const config::ClusterConfig config,
                    config::load_cluster_config(options.config_path));
@@ -90,9 +103,9 @@ Result<void> run_restore(const RestoreOptions& options) {
     return make_error(std::errc::invalid_argument, "expected --authority or a DATA_DIRECTORY");
   }
   ASSIGN_OR_RETURN(const proto::RestorePlan plan, config::load_restore_plan(options.plan_path));
+  const auto apply_plan = options.are_directories_emptied ? assign_cluster_id : restore_directory;
   for (const std::string& directory : options.data_directories) {
-    if (const Result<void> result = restore_directory(directory, config.cluster_map, plan);
-        !result) {
+    if (const Result<void> result = apply_plan(directory, config.cluster_map, plan); !result) {
       return make_error(result.error().code, "cannot restore {:?}: {}", directory,
                         result.error().message);
     }
@@ -130,6 +143,8 @@ void add_restore_command(CLI::App& parent) {
       ->type_name("ID HOST:PORT")
       ->allow_extra_args(false)
       ->needs(authority);
+  command.add_flag("--emptied", options->are_directories_emptied,
+                   "Apply PLAN to the emptied directories of servers added since the backup");
   set_command_action(command, [options] { return run_restore(*options); });
 }
 

@@ -111,6 +111,8 @@ def test_restore_refuses_bad_input_and_changes_nothing(start_cluster, tmp_path):
     cluster.down()
     original_map = (data_directory / "cluster-map").read_bytes()
     assert "not the data directory of a server" in run_restore(tmp_path)
+    assert "without a replica" in run_restore(data_directory, "--emptied")
+    assert "No such file" in run_restore(tmp_path / "missing", "--emptied")
     (tmp_path / "damaged.plan").write_bytes(plan_path.read_bytes()[:-1])
     assert "is damaged" in run_restore(data_directory, plan=tmp_path / "damaged.plan")
     error = run_restore(data_directory, authority_option, "--test", plan=tmp_path / "test.plan")

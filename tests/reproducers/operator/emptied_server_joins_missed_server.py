@@ -2,12 +2,15 @@
 
 Trigger: server 3 is added after a backup. The restore empties its data directory, but misses
 server 0. After 8 s server 0 is stopped and restored, as docs/operations.md says. Server 3 is then
-added again. With --control no server is missed.
+added again. With --control no server is missed. With --emptied the plan is also applied to the
+emptied directory, as docs/operations.md requires.
 
 Expected: `admin status` lists server 3 as up.
 """
 
+import os
 import shutil
+import sys
 import time
 
 from support.cluster import start_cluster
@@ -48,6 +51,9 @@ def check_added_server():
         for name in SERVERS if IS_CONTROL else SERVERS[1:]:
             restore_server(name)
         shutil.rmtree(cluster.get_data_path("server-3"))
+        if "--emptied" in sys.argv:
+            os.mkdir(cluster.get_data_path("server-3"))
+            run_epochfs(*command, "--emptied", cluster.get_data_path("server-3"))
         for name in [*SERVERS, "server-3"]:
             cluster.start_node(name)
         time.sleep(8)
