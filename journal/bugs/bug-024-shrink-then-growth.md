@@ -69,5 +69,21 @@ At 8f69444d, four seeds of `simulate_mounts` gave `EIO` to a load. Each cause no
 | 7200013102, 7200016524, 7200016540 | An update applied a size within a page, and its truncation slept on the fill of that page. The fill's lease was queued behind the next writer, so the update was answered after `kShrinkTimeout`. The file then grew before the lease arrived. | `RemoteChange.ALoadOfTheLastPageSucceedsBesideAShrinkAndAnExtension` |
 | 7200017211 | The kernel had a larger size than the file, and ignored each refresh during an extending cached write that slept on the fill. The load was beyond the end, so `SIGBUS` was right; a `read` would get a false `EIO`. | `PageCacheRace.AReadBeyondAShrunkEndSucceedsBesideAnExtendingWrite` |
 
-The second is a limit of FUSE: `fuse_change_attributes_i` (6.12.124) returns early during `FUSE_I_SIZE_UNSTABLE`, and the kernel pads a short fill with
-zeros. The first could be fixed by reading the committed last page without a lease, as the update reads the size. The client has no such request.
+## Designs
+
+Neither cause is proven to be a limit of FUSE, and neither design is implemented.
+
+**The last page.** `fill_beyond_shrink` answers every fill without a lease except that of the partial page.
+
+1. The snapshot for `committed_status_ids` also returns the bytes of that page, from the same state as the size.
+2. `fill_beyond_shrink` answers with them, and drops the page. `poll_shrink` already waits for that job before the writer proceeds.
+3. A store through a writable mapping could precede that drop, without a lease. So this covers only files without an `O_RDWR` descriptor. For the others,
+   the participant must grant the fill's lease before the next extension, including one by the current holder.
+
+**The extending write.** Once the write sleeps on the fill, no reply is right. In Linux 6.12.124, `fuse_change_attributes_i` and `fuse_read_update_size` ignore a
+smaller size during `FUSE_I_SIZE_UNSTABLE`. A SETATTR needs the lock that the write holds, and `fuse_do_readpage` pads a short fill with zeros.
+
+But a daemon can prevent that state. The write's GETXATTR precedes `fuse_perform_write`, and confirms the kernel's size. The file can shrink afterwards only if the mount
+releases its lease during the call, as `record_announced_request` permits for a WRITE that waits for another lease. The announcement would have to acquire every lease of the
+write, and the recall would have to wait for `pass_inode_lock`. A write that sleeps on its buffer would then block other mounts until its session expires.
+The error would remain only after that expiry.

@@ -45,3 +45,16 @@ reaches that: the kernel model has no `O_DIRECT`.
 
 Hidden callers are [refused](../root-only-daemon.md), and their test is deleted. By the code, `resolve_truncation_size` still cannot identify an
 `IORING_OP_FTRUNCATE`, which can therefore get the same `ESTALE`. That was not run.
+
+## Design for io_uring
+
+This is no limit of FUSE. In Linux 6.12.124, `io_ftruncate` always runs on a worker. Its SETATTR equals that of `fuse_do_truncate`, because
+`update_mtime` omits the time for a truncation through a descriptor. The daemon can still distinguish them in two ways. Neither is implemented.
+
+| Method | Cost |
+|---|---|
+| Accept the request if the worker's stack has the frame `io_ftruncate`. | One more dependency on the name of a kernel function |
+| Answer a worker's GETXATTR for the capabilities with a size. `setattr_prepare` then sends a REMOVEXATTR, and the same `fuse_do_setattr` sends the thread's next SETATTR. If that has a size, it is a truncation. A write's has none, and a rollback has no `ATTR_KILL_PRIV`. | Three more requests for each write of a worker |
+
+The second method shares its REMOVEXATTR with the design for [bug 1090](bug-1090-waiting-truncation-keeps-stale-mapping.md). Either makes `announced_size_bytes`
+and `kept_size_bytes` unnecessary for workers. A test can hold the inode's lock, which `do_truncate` takes between its two requests, while another mount appends.

@@ -38,4 +38,16 @@ ignores each reply during an append, so the LOOKUP also proceeds once it has pol
 
 Hidden callers are [refused](../root-only-daemon.md). `fuse_change_attributes_i` (fs/fuse/inode.c) ignores a reply if `attr_version` has advanced, as each
 `fuse_write_update_attr` makes it, or during an extending cached write. `fuse_entry_unlinked` then decrements the old count, and `vfs_link` refuses 0.
-No notification sets the count. Holding back the appends during the refresh was not tried.
+No notification sets the count.
+
+## Design for the remaining case
+
+This is no limit of FUSE. `vfs_unlink` holds the file's lock during the UNLINK, and `vfs_rename` that of its target during the RENAME. Each write, `fallocate`
+and truncation takes that lock, and the daemon does not set `FOPEN_PARALLEL_DIRECT_WRITES`. So `FUSE_I_SIZE_UNSTABLE` is clear during those requests, and no new write
+advances `attr_version`. The GETATTR of a refresh needs no lock of the file, and `fuse_entry_unlinked` runs only after the reply.
+
+So the UNLINK and the RENAME should run the refresh of `confirm_link_count` before their mutation, while `may_lack_links` holds. Only asynchronous writes that
+are already submitted can then force a second attempt.
+
+These requests also hold the parent's lock, so the refresh cannot look up a name there. The preceding LOOKUP must open an `O_PATH` descriptor of the file
+for it. None of this is implemented, and no test reaches the timeout of 3 s.

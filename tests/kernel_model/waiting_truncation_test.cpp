@@ -1,0 +1,122 @@
+// A truncation that waits for the shard beyond the end of the lease, while a mapped page is dirty.
+// See bug 1090.
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <tuple>
+
+#include "client/client_fixture.h"
+#include "kernel_model/linux/file_calls.h"
+#include "kernel_model/linux/page_cache.h"
+#include "kernel_model/linux/path_calls.h"
+#include "kernel_model/simulated_mount.h"
+#include "model/session_timing.h"
+
+namespace epochfs::kernel_model {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kFileBytes = 16 * kMiB;
+
+// The parameter is the kernel version. Page 0 of `file_` is dirty, and page 1 is clean.
+class WaitingTruncation : public testing::TestWithParam<int> {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(remote_.create_file("/d/file", std::string(kFileBytes, 'a')));
+    start_thread([&] {
+      file_ = open_file(mount_.get_machine(), "d/file", O_RDWR).value();
+      ASSERT_OK(map_file(file_));
+      ASSERT_OK(truncate_file(file_, kFileBytes));  // Acquires the leases for the next GETXATTR.
+      ASSERT_OK(access_mapping(file_, 1, /*is_store=*/false));
+      access_mapping(file_, 0, /*is_store=*/true).value()->data[0] = 'b';
+    });
+    join_threads();
+  }
+
+  void TearDown() override {
+    start_thread([&] {
+      unmap_file(file_);
+      file_ = {};
+    });
+    join_threads();
+    Machine& machine = mount_.get_machine();
+    ASSERT_TRUE(cluster_.get_world().run_until(
+        [&] {
+          mount_.drop_dentries();
+          return !machine.scheduler.has_threads() && !machine.connection.has_requests();
+        },
+        60s));
+  }
+
+  void start_thread(const Task& body) {
+    ++thread_count_;
+    mount_.get_machine().scheduler.start_thread("program", [=, this] {
+      body();
+      --thread_count_;
+    });
+  }
+
+  void join_threads() {
+    ASSERT_TRUE(cluster_.get_world().run_until([&] { return thread_count_ == 0; }, 60s));
+  }
+
+  // The SETATTR waits for the data of the new last page.
+  Result<void> truncate_in_uncached_block() { return truncate_file(file_, kFileBytes - 1); }
+
+  void run_past_session_timeout() {
+    cluster_.run_for(2 * get_session_timeout(cluster_.get_options().lease_duration));
+  }
+
+  SimulatedCluster cluster_{{.wan_link = {.latency = 100us}}};
+  TestClient& remote_ = add_writer(cluster_, "/d");
+  History history_;
+  SimulatedMount mount_{
+      cluster_, 0, {.kernel_version = GetParam(), .reclaim_interval = 10s}, history_};
+  File file_;
+  uint64_t thread_count_ = 0;
+};
+
+// An expected failure: the invalidation sleeps on page 0, and does not reach page 1.
+TEST_P(WaitingTruncation, KeepsNoStalePageAfterTheExpiry) {
+  cluster_.isolate_host(mount_.get_client().get_address());
+  start_thread([&] { std::ignore = truncate_in_uncached_block(); });
+  run_past_session_timeout();
+  ASSERT_OK(remote_.write_file("/d/file", kPageBytes, "c"));
+  bool is_load_stale = false;
+  start_thread([&] {
+    const Result<PagePointer> page = access_mapping(file_, 1, /*is_store=*/false);
+    is_load_stale = page && (*page)->data[0] != 'c';
+  });
+  cluster_.run_for(1s);
+  cluster_.heal_all_cuts();
+  join_threads();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_load_stale), "is_load_stale");
+}
+
+// The mount receives no message, as above. But no shard has a leader, so the session survives.
+TEST_P(WaitingTruncation, SucceedsAfterAnOutageOfAllServers) {
+  cluster_.isolate_host(mount_.get_client().get_address());
+  for (ServerId server_id = 0; server_id < cluster_.get_options().server_count; ++server_id) {
+    cluster_.isolate_host(cluster_.get_server(server_id).get_address());
+  }
+  start_thread([&] { ASSERT_OK(truncate_in_uncached_block()); });
+  run_past_session_timeout();
+  EXPECT_EQ(thread_count_, 1);
+  cluster_.heal_all_cuts();
+  join_threads();
+  const std::string content = remote_.read_file("/d/file").value();
+  EXPECT_EQ(content.size(), kFileBytes - 1);
+  EXPECT_EQ(content.at(0), 'b');
+}
+
+INSTANTIATE_TEST_SUITE_P(KernelVersion, WaitingTruncation,
+                         testing::Values(kOldestVersion, kPruneVersion));
+
+}  // namespace
+}  // namespace epochfs::kernel_model
