@@ -53,6 +53,10 @@ A spliced or asynchronous write, or one of a 32-bit program, has no known range.
 still be an overwrite that needs none, so it proceeds: one file at a time, after its pages are dropped, and covered by the
 overdraft. With the overdraft exhausted, it proceeds only if the whole file is stored or preallocated.
 
+Such a write can sleep on its buffer with that space. The shard then waited for the timeout of its recall, so each `ENOSPC` of
+another mount took 12 s. If a release has probed the write as stalled, it now continues without the space, under the same limits. The
+wait remains while another file has such a write or the overdraft is exhausted, and for a stalled write into holes whose range is known.
+
 | Rejected | Reason |
 |---|---|
 | Shorten a refused write to what is reserved | The kernel has already copied the rest, and a dirty page after the hole would still apply it. |

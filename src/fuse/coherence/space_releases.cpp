@@ -32,7 +32,10 @@ void Coherence::review_space_releases() {
       schedule_poll();
       continue;
     }
-    release->kept.has_write = has_resize(release->file_id) || has_held_lock(release->file_id);
+    const InodeId file_id = release->file_id;
+    release->kept.has_write =
+        has_held_lock(file_id) ||
+        (has_resize(file_id) && !(release->has_probed_lock && release_stalled_write(file_id)));
     release->on_done(release->kept);
     release = space_releases_.erase(release);
   }
@@ -72,6 +75,7 @@ bool Coherence::advance_space_release(SpaceRelease& release) {
                                start_phase(release, Phase::kWriteBacks));
     } else if (runtime_.get_time() >= release.probe_time) {
       PROBE("fuse.space_release_probed");
+      release.has_probed_lock = true;
       release.probe_time = runtime_.get_time() + kProbeInterval;
       probe_lock_holder(file_id,
                         [is_complete = release.is_phase_complete] { *is_complete = true; });

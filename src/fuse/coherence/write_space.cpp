@@ -133,8 +133,30 @@ Result<void> Coherence::admit_unreserved_write(Request& request, InodeId inode_i
     return tl::unexpected(Error{kPostponed});
   }
   PROBE("fuse.unreserved_write_admitted");
-  unreserved_write_ = {inode_id, request.arrival_sequence};
   written_back_ranges_.clear();
+  record_unreserved_write(inode_id, request.arrival_sequence);
+  return {};
+}
+
+// A write that sleeps on its buffer would make the shard wait for its held space until the timeout
+// of the recall. Returns whether it continues without that space, as after admit_unreserved_write.
+bool Coherence::release_stalled_write(InodeId inode_id) {
+  const auto write = announced_writes_.find(inode_id);
+  if (write == announced_writes_.end() || !write->second.has_unknown_range ||
+      unreserved_write_.first != 0 ||
+      client_->get_overdraft_state(inode_id) == proto::OVERDRAFT_EXHAUSTED) {
+    return false;
+  }
+  PROBE("fuse.stalled_write_released");
+  write->second.has_unknown_range = false;
+  written_back_ranges_ = std::exchange(write->second.written_back_ranges, {});
+  drop_pages(inode_id, kAllPages, nullptr);
+  record_unreserved_write(inode_id, write->second.sequence);
+  return true;
+}
+
+void Coherence::record_unreserved_write(InodeId inode_id, uint64_t sequence) {
+  unreserved_write_ = {inode_id, sequence};
   kernel_.pass_inode_lock(inode_id, [this, write = unreserved_write_] {
     drop_pages(write.first, kAllPages, [this, write] {
       if (unreserved_write_ == write) {
@@ -142,14 +164,18 @@ Result<void> Coherence::admit_unreserved_write(Request& request, InodeId inode_i
       }
     });
   });
-  return {};
 }
 
 void Coherence::record_write_back(const Request& write_back, std::string_view data) {
+  const ByteRange& range = write_back.range;
+  if (const auto write = announced_writes_.find(write_back.file_id);
+      write != announced_writes_.end() && write->second.has_unknown_range) {
+    add_range(write->second.written_back_ranges, range);
+    watch_announced_write(write_back.file_id);  // The list must not grow after the call.
+  }
   if (unreserved_write_.first != write_back.file_id) {
     return;
   }
-  const ByteRange& range = write_back.range;
   add_range(written_back_ranges_, range);
   const Activity* activity = find_activity(write_back.file_id);
   if (activity == nullptr) {
