@@ -48,7 +48,7 @@ class MemoryKeyValueStore::Reader final : public storage::RawReader {
   std::optional<std::string> record_damage(std::string_view key, const Error& /*error*/) override {
     std::vector<LatentDamage>& latent_damage = store_.disk_.latent_damage_;
     const auto position = latent_damage.begin() + (find_damage(key) - latent_damage.data());
-    const LatentDamage damage = *position;
+    const LatentDamage damage = std::move(*position);
     latent_damage.erase(position);
     if (damage.needs_replacement) {
       store_.damage_.require_replacement();
