@@ -51,6 +51,14 @@ Result<bool> Coherence::admit_announcement(Request& request, client::Operation& 
   }
   RETURN_IF_ERROR(classify_announcement(request, inode_id));
   if (request.data_change == DataChange::kNone) {
+    // Each truncation can sleep on a fill and restart the drain, so a series would exhaust its
+    // restarts. This request precedes the truncation's lock, and delays no write-back.
+    if (inode->mappable_count != 0 && std::ranges::any_of(drains_, [&](const Drain& drain) {
+          return drain.restart_count > 1 && drain.contains_inode(inode_id);
+        })) {
+      PROBE("fuse.truncation_follows_drain");
+      return postpone_request(request, drain_waiters_);
+    }
     return true;
   }
   if (inode->mappable_count != 0) {
