@@ -15,16 +15,19 @@ A verdict without a run count comes from reading.
 | `write_back_zeroes_relocated_append.py` (bug 66) | Deleted with the untraceable callers, but `io_submit` reaches the same code. | Restored with that call. Without the fix it loses the record in 2 of 2 runs. |
 | `misplaced_append_erases_saved_remote_write.py` (bug 655) | Likewise. | Restored, and it also rejects a byte of the refused append. It fails 2 of 2 runs without `remove_misplaced_data`. |
 | Scripts of bugs 13, 14 and 15 | They accepted "refused or harmless". 0.3.0 reads all that they store, so it is always harmless. | They require the refusal, the exclusion and the unchanged format version. |
-| `MountSimulationRegression` | Two deleted random draws gave its 30 recorded seeds other kernels, schedulers and programs. | The draws are back. A seed that had a mount without root still gets other programs. |
+| `MountSimulationRegression` | Two deleted random draws gave its 30 recorded seeds other kernels, schedulers and programs. | Those seeds get the draws again. One that had a mount without root still gets other programs. |
 | `DamagedTable` | It flipped a bit every 9,000 bytes instead of 1,000, in tables of three times the size. | Every 3,000 bytes, which is the same count. 1,000 passed once, in 46 s. |
 | `RestoreWithoutAnEdge.WaitsIfOnlyAMinorityOfTheEdgesIsEmpty` | Deleted, although a copy without a plan still starts. | Restored as `Restore.ASessionWithAnEmptiedAndAnAbsentEdgeWaits`. |
 
 The restored script of bug 655 took 43 s, against 7 s on 0.3.0. While its append sleeps on its buffer, each `ENOSPC` on
-another mount took 12 s instead of 0.25 s.
+another mount took 12 s instead of 0.25 s. That was bug 1070; with its fix the script takes 8 s.
+
+Restoring the draws for all seeds passed the whole range of `test.sh` once. It was not kept, because it hid the failure of seed
+6000000621, which is the test of a fix.
 
 ## Still weaker
 
-- **Bug 655, second cause.** With its fix undone, the restored script passed 5 of 5 runs; the original failed 3 of 5.
+- **Bug 655, second cause.** With its fix undone, the restored script passed 9 of 9 runs; the original failed 3 of 5.
   Only the script of bug 66 notices that change.
 - **`test_store_saves_no_cached_append_at_an_old_offset`** passed 5 of 5 runs without `remove_misplaced_data`, also in its
   new asynchronous variant.
@@ -34,6 +37,8 @@ another mount took 12 s instead of 0.25 s.
   tests of an upgrade. Bug 137 keeps its unit test. No test runs a real binary before 0.3.0; its refusal is simulated.
 - **The cluster simulation** has one more fault kind, so its seeds denote other scenarios. It has no list of recorded seeds.
   In a seed with injected damage, its concurrent `fsck` ignores every `cannot check`. The final audit is as strict as before.
+  Its clients no longer work in format versions 1 and 2, which only refused releases did. The author of the repair reported that
+  seeds 10002 and 30431, outside the range of `test.sh`, now fail for that reason: nothing drains a server that is lost before the upgrade.
 
 ## Accepted
 
@@ -48,4 +53,5 @@ another mount took 12 s instead of 0.25 s.
 | The script of bug 902 counts a probe instead of seconds | It was a `race`. It fails on 0.3.0. |
 | Tests of bugs 746, 886, 900 and 901 expect `ESTALE` | The behavior changed on purpose. They still reject a false path and an escape through `..`. |
 | The lock checker lets a lock outlast its session | Only one that nobody took, and only if no epoch was discarded. |
+| `NoStoreBesideARefusedAsynchronousWriteIsLost` also accepts a success | The write may now use the overdraft. The test checks the content for either result. |
 | The kernel model's checker | It only lost exemptions. |

@@ -46,12 +46,24 @@ uint64_t draw_max_name_count(SeededRandom& random) {
   return draw_one_of<uint64_t>(random, {4, UINT64_MAX});
 }
 
-MountOptions draw_mount_options(SeededRandom& random) {
+// The recorded seeds also drew two options that no longer exist. This keeps their later options.
+void skip_removed_option(uint64_t seed, SeededRandom& random) {
+  if (std::ranges::count(kRecordedSeeds, seed) != 0) {
+    std::ignore = random.draw_below(100);
+  }
+}
+
+uint32_t draw_preemption_percent(uint64_t seed, SeededRandom& random) {
+  skip_removed_option(seed, random);
+  return draw_one_of(random, {5U, 30U});
+}
+
+MountOptions draw_mount_options(uint64_t seed, SeededRandom& random) {
   return {.site_index = draw_one_of(random, {0U, 1U}),
           .kernel_version =
               draw_one_of(random, {kOldestVersion, kExpireOnlyVersion, kDirectMappingsVersion,
                                    kFastCreateVersion, kPruneVersion, kPruneVersion}),
-          .scheduler = {.preemption_percent = draw_one_of(random, {5U, 30U}),
+          .scheduler = {.preemption_percent = draw_preemption_percent(seed, random),
                         .starvation_percent = draw_one_of(random, {0U, 2U, 10U}),
                         .max_starvation = draw_one_of<Duration>(random, {5ms, 100ms, 700ms}),
                         .refresh_stall_percent = draw_one_of(random, {0U, 25U})},
@@ -62,7 +74,8 @@ MountOptions draw_mount_options(SeededRandom& random) {
 class MountSimulation {
  public:
   explicit MountSimulation(uint64_t seed)
-      : random_(~seed),
+      : seed_(seed),
+        random_(~seed),
         cluster_(draw_cluster_options(seed, random_)),
         workload_(draw_workload_options(random_)),
         fault_level_(draw_one_of(random_, {FaultLevel::kNone, FaultLevel::kNone, FaultLevel::kShort,
@@ -77,10 +90,10 @@ class MountSimulation {
     spdlog::debug("fault_level={} capacity_bytes={} {}", static_cast<int>(fault_level_),
                   cluster_.get_options().capacity_bytes, describe_workload(workload_));
     for (uint32_t index = 0, count = random_.draw_between(2, 3); index < count; ++index) {
-      add_mount(draw_mount_options(random_));
+      add_mount(draw_mount_options(seed, random_));
     }
     if (seed >= kFirstReadOnlySeed && seed < kFirstResizeSeed) {
-      MountOptions options = draw_mount_options(random_);
+      MountOptions options = draw_mount_options(seed, random_);
       options.coherence.has_open_requests = false;
       add_mount(options);
     }
@@ -154,6 +167,7 @@ class MountSimulation {
                                             : workload_;
         Thread& thread = start_thread(mount, fmt::format("program{}", count),
                                       [&, options] { run_program(mount, state_, options); });
+        skip_removed_option(seed_, random_);
         program_ids_.push_back(thread.id);
       }
     }
@@ -303,6 +317,7 @@ class MountSimulation {
     return {};
   }
 
+  uint64_t seed_;
   SeededRandom random_;
   SimulatedCluster cluster_;
   WorkloadOptions workload_;

@@ -103,15 +103,9 @@ TEST_P(MountSimulation, GivesOnlyRightAnswersDuringResizes) {
 #endif
 }
 
-// Each has failed once; see journal/resizes.md, journal/restarted-calls.md and bug 701.
 TEST(MountSimulationRegression, GivesOnlyRightAnswers) {
   spdlog::set_level(spdlog::level::critical);
-  for (const uint64_t seed : std::initializer_list<uint64_t>{
-           2404974,    2607392,    3035800,    3056844,    3410028,    3412969,
-           1003104795, 1003209375, 1003309341, 1003315097, 1003315973, 4003009413,
-           4003043751, 4003214960, 6003327686, 1003507876, 6003517131, 1003530818,
-           1003741283, 3931229,    4110343,    4119461,    1003949781, 1004101714,
-           1004107098, 6003729388, 4004708906, 91077752,   95978369,   6000008880}) {
+  for (const uint64_t seed : kRecordedSeeds) {
     const Result<uint64_t> result = run_mount_simulation(seed);
     EXPECT_TRUE(result) << "seed=" << seed << ": " << result.error().message;
   }
