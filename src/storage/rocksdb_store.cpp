@@ -142,6 +142,8 @@ class RocksDbStore final : public DiskStore {
   }
 
   void erase_all() override {
+    // Precedes retire_files, because the flag permits the deletion of retired files.
+    has_applied_batch_ = false;
     database_.acquire_handle()->DisableManualCompaction();
     const std::scoped_lock lock(replacement_mutex_);
     database_.close_database();

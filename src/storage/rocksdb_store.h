@@ -46,7 +46,7 @@ class DiskStore : public KeyValueStore {
   virtual void collect_garbage(const CollectionLimits& limits) = 0;
   // Whether a snapshot keeps collect_garbage from freeing much space. Thread-safe.
   [[nodiscard]] virtual bool is_garbage_retained() const = 0;
-  // Whether a replicated key was written since the store was opened. Thread-safe.
+  // Whether a replicated key was written since the store was opened or erased. Thread-safe.
   [[nodiscard]] virtual bool has_applied_batch() const = 0;
 };
 
