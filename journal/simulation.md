@@ -319,6 +319,21 @@ preceding fixes, found two more faults. Each row has a directed test that fails 
 With all fixes, 132,000 new seeds between 61,000,000 and 61,323,999 passed at ae2b0fb, built with clang at
 `-O1`. The last two faults each failed fewer than 1 in 100,000 seeds, so others as rare may remain.
 
+## A new cluster that loses a server
+
+Seeds 10002 and 30431 lose a server permanently within 0.3 s of the start of a new cluster. No session opens, and the clients report
+`format_version=3 waits for server_ids=...`. That wait is intended: the server could return with an older release. The simulator
+lacked the operator's reaction.
+
+| Option | Result |
+|---|---|
+| Drain the lost server | Seed 10002 has 3 servers for 3 replicas, so that request is invalid. |
+| Lose no server before the format version is raised | Changes the schedules of other seeds, and drops the case. |
+| Start the lost server with an empty disk | Chosen. Both seeds pass. |
+
+The simulator does so only after the liveness timeout, where the run failed before, so no passing seed changes. It also requires that
+error message, a new cluster and that no session has ever opened. Any other wait for a lost server still fails the run.
+
 ## Open failures
 
 These failures were open in 0.2.0. A seed replays only at its own commit, so directed tests show their state.
