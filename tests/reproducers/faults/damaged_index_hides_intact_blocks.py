@@ -3,8 +3,8 @@
 Trigger: one byte changes in a table index on servers 1 and 2, and in a block of file data on
 server 0. With --control server 2 has no damage.
 
-Expected: as docs/damage.md says, a replica keeps its store until the leader has no damage, and the
-block is repaired from it.
+Expected: a replica keeps its store until the leader has no damage, and the block is repaired from
+it.
 """
 
 import os
