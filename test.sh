@@ -140,7 +140,7 @@ wait_for_background_stages() {
 }
 
 run_all_stages() {
-  start_background_stages build build_tsan build_previous
+  start_background_stages build unit build_tsan build_previous
   run_stages lint build_asan tidy
   wait_for_background_stages
   if grep --quiet 'build.*FAILED' "$report_directory/stages.txt"; then
@@ -148,7 +148,7 @@ run_all_stages() {
   fi
   # No compiler runs from here on, because the tests of real programs have time limits. The tests
   # that call sync(2) run one at a time, and leave most cores to those that use simulated time.
-  start_background_stages unit_asan unit
+  start_background_stages unit_asan
   run_stages sync
   wait_for_background_stages
   run_stages threads threads_asan threads_tsan cluster cluster_tsan reproducers
