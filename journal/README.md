@@ -9,7 +9,9 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 
 - [Leases](leases.md)
 - [Lease storage](lease-storage.md)
+- [Requests overtake a waiter whose recall is overdue](overdue-recalls.md)
 - [Prefetch](prefetch.md)
+- [Prefetches after recalls](prefetch-after-recalls.md)
 - [Records that a grant omits](omitted-records.md)
 - [Readers beside a writer](status-reads.md)
 - [Hot directories](hot-directories.md)
@@ -19,6 +21,7 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 - [Reclaiming file locks after an expiry](lock-reclaim.md)
 - [Isolations shorter than the lease](session-timeout.md)
 - [Office cuts and shared objects](office-cut.md)
+- [Edge backing on another session's object ends 2 s after its last change](idle-edge-backing.md)
 - [Timestamps](timestamps.md)
 - [Enforcing restricted credentials](trust.md)
 
@@ -81,6 +84,7 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 - [Cluster ids](cluster-ids.md)
 - [The end of an upgrade](upgrade-end.md)
 - [Transport](transport.md)
+- [Handshakes under overload](handshake-overload.md)
 
 ## Operations
 
