@@ -33,6 +33,8 @@ gave `EIO` because the refresh slept briefly at the end of the probe.
 A recall restarts up to eight times for a fill on which a local truncation sleeps. With four, seed
 6000000621 gave `EIO`. It later failed with eight too, after a series of local truncations during one recall. So after the second restart, the
 GETXATTR of a new truncation waits for the end of the drain. That seed now passes.
+`PageCacheRace.ALoadSucceedsBesideASeriesOfTruncationsDuringARecall` fails without that wait. It also fails if its thread shows no `ftruncate`,
+so by the code a series of truncations through io_uring can still cause the error.
 
 The fix of [bug 582](bug-582-unreachable-shrunk-file-gives-estale.md) had exempted files without an `O_RDWR` descriptor, and is
 undone. A concurrent `stat` made the kernel ignore the reader's reply, so it padded each fill up to its old size.

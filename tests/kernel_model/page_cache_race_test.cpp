@@ -920,6 +920,32 @@ TEST_P(PageCacheRace, ATruncationInTheNextSessionDoesNotHideALostStore) {
   EXPECT_THAT(take_write_back_error(file_.get_inode()), FailsWith(std::errc::io_error));
 }
 
+// Each truncation sleeps on a fill that the drain has postponed, and so restarts the drain.
+TEST_P(PageCacheRace, ALoadSucceedsBesideASeriesOfTruncationsDuringARecall) {
+  fill_first_page();
+  bool is_finished = false;
+  start_thread(0ms, [&](Thread& thread) {
+    thread.system_call = fmt::format("{} 0 0 0 0 0", SYS_ftruncate);
+    for (uint64_t index = 0; !is_finished; ++index) {
+      ASSERT_OK(truncate_file(file_, 100 + (index % 2)));
+    }
+  });
+  start_thread(0ms, [&](Thread&) {
+    while (!is_finished) {
+      ASSERT_OK(access_mapping(file_, 0, /*is_store=*/false));
+      get_scheduler().sleep_for(2us);
+    }
+  });
+  const uint64_t refusal_count = get_probe_counter("fuse.drain_restart_refused");
+  for (const uint64_t size_bytes : {1, 200, 1, 200, 1, 200}) {
+    EXPECT_TRUE(remote_.set_attributes("/d/file", {.size_bytes = size_bytes}));
+    cluster_.run_for(10ms);
+  }
+  is_finished = true;
+  join_threads();
+  EXPECT_EQ(get_probe_counter("fuse.drain_restart_refused"), refusal_count);
+}
+
 TEST_P(PageCacheRace, ATruncationOfCleanPagesSucceedsInTheNextSession) {
   fill_first_page();
   start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, 1)); });
