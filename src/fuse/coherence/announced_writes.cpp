@@ -53,11 +53,11 @@ Result<bool> Coherence::admit_announcement(Request& request, client::Operation& 
   if (request.data_change == DataChange::kNone) {
     // Each truncation can sleep on a fill and restart the drain, so a series would exhaust its
     // restarts. This request precedes the truncation's lock, and delays no write-back.
-    if (inode->mappable_count != 0 && std::ranges::any_of(drains_, [&](const Drain& drain) {
+    if (inode->mappable_count != 0 && std::ranges::any_of(get_drains(), [&](const Drain& drain) {
           return drain.restart_count > 1 && drain.contains_inode(inode_id);
         })) {
       PROBE("fuse.truncation_follows_drain");
-      return postpone_request(request, drain_waiters_);
+      return wait_for_drain(request);
     }
     return true;
   }
@@ -73,15 +73,13 @@ Result<bool> Coherence::admit_announcement(Request& request, client::Operation& 
 bool Coherence::is_ready_for_write(client::Operation& operation, InodeId inode_id) {
   const std::optional<client::InodeView> view = operation.peek_attributes(inode_id);
   if (!view || !view->is_status_leased || would_resize(*view) ||
-      refresh_resizes_.contains(inode_id)) {
+      find_refresh_resize(inode_id) != nullptr) {
     return false;
   }
   const auto state = append_states_.find(inode_id);
-  const Activity* activity = find_activity(inode_id);
   return inodes_.find_inode(inode_id)->mappable_count == 0 ||
-         (reserved_ids_.contains(inode_id) && !is_lease_ending() &&
-          !is_draining(inode_id, Drain::Phase::kResizes) &&
-          (activity == nullptr || !activity->erased_page) &&
+         (has_reservation(inode_id) && !is_lease_ending() &&
+          !is_draining(inode_id, Drain::Phase::kResizes) && !has_erased_page(inode_id) &&
           (state == append_states_.end() || state->second.raise_sequence == 0));
 }
 
@@ -112,10 +110,9 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
   // A drain waits only for a write that arrived before it, so a series of writes cannot starve it.
   // But it could wait for the lock of an unknown call, which it has passed only in its last phase.
   const bool may_overtake = request.thread_id == append_states_[inode_id].refused_thread_id;
-  const auto own = announced_writes_.find(inode_id);
-  const bool is_awaited =
-      own != announced_writes_.end() && own->second.sequence == request.arrival_sequence;
-  if (!is_awaited && std::ranges::any_of(drains_, [&](const Drain& drain) {
+  const Resize* own = find_announced_write(inode_id);
+  const bool is_awaited = own != nullptr && own->sequence == request.arrival_sequence;
+  if (!is_awaited && std::ranges::any_of(get_drains(), [&](const Drain& drain) {
         const bool follows_drain =
             request.holds_inode_lock
                 ? drain.phase >= Drain::Phase::kPages ||
@@ -123,14 +120,13 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
                 : drain.phase == Drain::Phase::kWriteBacks;
         return drain.contains_inode(inode_id) && (follows_drain || drain.postpones_announcements());
       })) {
-    return postpone_request(request, drain_waiters_);
+    return wait_for_drain(request);
   }
-  if (is_awaited && (!reserved_ids_.contains(inode_id) || is_lease_ending())) {
+  if (is_awaited && (!has_reservation(inode_id) || is_lease_ending())) {
     end_announced_write(inode_id);
     return poll_request(request);
   }
-  if (const Activity* activity = find_activity(inode_id);
-      is_lease_ending() || (activity != nullptr && activity->erased_page)) {
+  if (is_lease_ending() || has_erased_page(inode_id)) {
     return poll_request(request);
   }
   RETURN_IF_ERROR(prepare_last_fill(operation, inode_id, /*size_bytes=*/0));
@@ -191,18 +187,18 @@ void Coherence::record_reader(const Request& request, InodeId inode_id) {
 // until it has returned. This drops the pages until the earlier reads request no more of them.
 Result<void> Coherence::exclude_readers(Request& request, InodeId inode_id) {
   constexpr uint8_t kMaxDropCount = 8;  // A mapping can request pages without end.
+  const std::array resizes{find_locked_resize(inode_id), find_refresh_resize(inode_id),
+                           find_announced_write(inode_id)};
   // A fill that still follows a resize may wait for the lock of the inode, which this call holds.
   const auto is_independent_fill = [&](const Request& other) {
-    const auto may_be_followed = [&](const Resizes* resizes) {
-      return resizes->contains(inode_id) && resizes->at(inode_id).sequence <= other.resize_sequence;
+    const auto may_be_followed = [&](const Resize* resize) {
+      return resize != nullptr && resize->sequence <= other.resize_sequence;
     };
-    return other.kind == RequestKind::kPageFill &&
-           std::ranges::none_of(std::array{&locked_resizes_, &refresh_resizes_, &announced_writes_},
-                                may_be_followed);
+    return other.kind == RequestKind::kPageFill && std::ranges::none_of(resizes, may_be_followed);
   };
   if (request.page_drop_count < kMaxDropCount && has_held_request(inode_id, is_independent_fill)) {
     request.excludes_fills = false;
-    resume_requests(activities_.at(inode_id).waiters);
+    resume_activity_waiters(inode_id);
     return poll_request(request);
   }
   if (std::exchange(request.excludes_fills, true)) {
@@ -255,14 +251,7 @@ void Coherence::record_announcement(const Request& request, InodeId inode_id, ui
       })) {
     return;
   }
-  Resize& write = announced_writes_[inode_id];
-  write = {.kind = RequestKind::kCachedWrite,
-           .sequence = request.arrival_sequence,
-           .size_bytes = size_bytes,
-           .thread_id = request.thread_id,
-           .is_applied = false,
-           .is_lock_contended = write.is_lock_contended,
-           .is_misplaced = is_misplaced};
+  track_announced_write(request, inode_id, size_bytes, is_misplaced);
   if (const auto state = append_states_.find(inode_id);
       state != append_states_.end() && state->second.refused_thread_id == request.thread_id) {
     state->second.refused_thread_id = 0;
@@ -275,52 +264,6 @@ void Coherence::record_announcement(const Request& request, InodeId inode_id, ui
     record_reply(request, 0, inode_id);
   }
   std::ignore = begin_lease_timeout();
-}
-
-// Follows an attempt of a cached WRITE or a FALLOCATE. No drain may wait for another lease. It
-// waits for space until its probe, because another client could otherwise resize the file under the
-// pages of the call.
-void Coherence::record_announced_request(const Request& request, bool waits_for_lease) {
-  if (waits_for_lease) {
-    end_announced_write(request.file_id);
-  } else if (const auto write = announced_writes_.find(request.file_id);
-             write != announced_writes_.end()) {
-    write->second.is_applied = true;
-  }
-}
-
-void Coherence::watch_announced_write(InodeId inode_id) {
-  const auto write = announced_writes_.find(inode_id);
-  if (write == announced_writes_.end() || write->second.is_lock_contended) {
-    return;
-  }
-  write->second.is_lock_contended =
-      kernel_.pass_inode_lock(inode_id, [this, inode_id, sequence = write->second.sequence] {
-        const auto current = announced_writes_.find(inode_id);
-        if (current != announced_writes_.end() && current->second.sequence != sequence) {
-          current->second.is_lock_contended = nullptr;
-        } else {
-          end_announced_write(inode_id);
-        }
-      });
-}
-
-void Coherence::end_announced_write(InodeId inode_id) {
-  if (announced_writes_.erase(inode_id) != 0) {
-    schedule_drain_review();
-  }
-}
-
-// The call of `request` holds the lock of the inode, so the previous holders have returned.
-void Coherence::record_lock_holder(Request& request, InodeId inode_id) {
-  request.file_id = inode_id;
-  if (!std::exchange(request.holds_inode_lock, true)) {
-    end_locked_resize(inode_id);
-    end_announced_write(inode_id);
-  }
-  if (request.is_held) {
-    track_request(request);
-  }
 }
 
 // Only the current holder of the inode's lock can append at the previous size.
@@ -336,7 +279,7 @@ void Coherence::record_raised_size(InodeId inode_id) {
     return;
   }
   AppendState& state = append_states_[inode_id];
-  state.raise_sequence = ++last_sequence_;
+  state.raise_sequence = allocate_sequence();
   state.informed_thread_ids.clear();
   kernel_.pass_inode_lock(inode_id, [this, inode_id, sequence = state.raise_sequence] {
     if (const auto current = append_states_.find(inode_id);
@@ -348,11 +291,11 @@ void Coherence::record_raised_size(InodeId inode_id) {
 
 // Precedes a refresh or a fill.
 Result<void> Coherence::follow_announced_write(Request& request, const client::InodeView& view) {
-  const auto entry = announced_writes_.find(view.inode_id);
-  if (entry == announced_writes_.end()) {
+  const Resize* entry = find_announced_write(view.inode_id);
+  if (entry == nullptr) {
     return {};
   }
-  const Resize& write = entry->second;
+  const Resize& write = *entry;
   if (write.is_misplaced) {
     PROBE("fuse.request_follows_misplaced_append");
     append_states_[view.inode_id].has_size_waiter = true;
@@ -368,16 +311,27 @@ Result<void> Coherence::follow_announced_write(Request& request, const client::I
     return {};
   }
   // A write faults in its buffer only after it has zeroed the gap.
-  if (std::ranges::any_of(activities_, [&](const auto& activity) {
-        return has_held_request(activity.first, [&](const Request& other) {
-          return other.kind == RequestKind::kPageFill && other.file_id != view.inode_id &&
-                 other.thread_id == write.thread_id;
-        });
-      })) {
+  if (find_held_request([&](const Request& other) {
+        return other.kind == RequestKind::kPageFill && other.file_id != view.inode_id &&
+               other.thread_id == write.thread_id;
+      }) != nullptr) {
     return {};
   }
   ASSIGN_OR_RETURN(const SystemCall call, inspect_thread(request, write.thread_id));
   return call.is_faulting ? Result<void>() : follow_page_truncation(request, write, view);
+}
+
+void Coherence::record_refresh_waiters(InodeId inode_id,
+                                       const std::vector<RequestPointer>& waiters) {
+  if (const auto state = append_states_.find(inode_id); state != append_states_.end()) {
+    state->second.has_size_waiter = false;
+    for (const RequestPointer& request : waiters) {
+      if (!request->data_change && request->kind != RequestKind::kPageFill &&
+          state->second.raise_sequence != 0) {
+        state->second.informed_thread_ids.push_back(request->thread_id);
+      }
+    }
+  }
 }
 
 }  // namespace epochfs::fuse

@@ -71,7 +71,8 @@ Result<void> Coherence::follow_killed_write(Request& fill) {
   if (state == append_states_.end() || state->second.raise_sequence == 0 ||
       state->second.cached_handle_count == 0 ||
       fill.range.end <= inodes_.find_inode(inode_id)->outdated_sizes.begin ||
-      announced_writes_.contains(inode_id) || has_held_request(inode_id, [](const Request& other) {
+      find_announced_write(inode_id) != nullptr ||
+      has_held_request(inode_id, [](const Request& other) {
         return other.holds_inode_lock || other.is_truncation ||
                other.kind == RequestKind::kCachedWrite || other.kind == RequestKind::kDirectWrite;
       })) {

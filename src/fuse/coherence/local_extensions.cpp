@@ -33,12 +33,11 @@ Result<std::optional<uint64_t>> Coherence::follow_local_extension(Request& reque
   if (is_raising_size(inode_id) || has_held_request(inode_id, [&](const Request& other) {
         return other.is_truncation && belongs_to_resize(other);
       })) {
-    return postpone_request(request, activities_.at(inode_id).waiters);
+    return wait_for_activity(request, inode_id);
   }
   // After raise_size, a truncation would find its size unchanged and keep the last page.
   if (resize.kind == RequestKind::kMutation) {
-    if (const auto reply = replies_.find(resize.thread_id);
-        reply != replies_.end() && reply->second.is_truncation) {
+    if (has_truncation_reply(resize.thread_id)) {
       request.has_awaited_size = true;
       RETURN_IF_ERROR(follow_threads(request, {resize.thread_id}));
     }
@@ -50,12 +49,12 @@ Result<std::optional<uint64_t>> Coherence::follow_local_extension(Request& reque
         current != locked_resizes_.end() && current->second.sequence == sequence) {
       current->second.stored_size_bytes = size_bytes;
     }
-    for (const RequestPointer& waiter : activities_.at(inode_id).waiters) {
+    for (const RequestPointer& waiter : get_activity_waiters(inode_id)) {
       waiter->has_awaited_size |=
           waiter->awaited_size_bytes != 0 && waiter->awaited_size_bytes <= size_bytes;
     }
   });
-  return postpone_request(request, activities_.at(inode_id).waiters);
+  return wait_for_activity(request, inode_id);
 }
 
 }  // namespace epochfs::fuse

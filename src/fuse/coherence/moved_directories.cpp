@@ -161,16 +161,16 @@ Result<void> Coherence::confirm_moved_entry(Request& request, client::Operation&
     ++moved.repeat_count;
     request.is_classified = false;
     prepare_restart(parent_id, call);
-    return postpone_request(request, activities_.at(parent_id).waiters);
+    return wait_for_activity(request, parent_id);
   }
   const auto is_parent_range = [&](const KeyRange& range) {
     return range.overlaps(make_object_range(parent_id));
   };
-  if (std::ranges::any_of(drains_, [&](const Drain& drain) {
+  if (std::ranges::any_of(get_drains(), [&](const Drain& drain) {
         return drain.phase != Drain::Phase::kResizes &&
                std::ranges::any_of(drain.ranges, is_parent_range);
       })) {
-    return postpone_request(request, drain_waiters_);  // That recall would not wait for the thread.
+    return wait_for_drain(request);  // That recall would not wait for the thread.
   }
   moved.is_absent = !child && child.error().code == std::errc::no_such_file_or_directory;
   hold_request(request);  // A recall waits only for the threads of held requests.
@@ -222,14 +222,14 @@ void Coherence::move_directory(InodeId parent_id, InodeId directory_id) {
 // the call. They can lead to a file system that blocks, so no other thread waits for this.
 void Coherence::prepare_restart(InodeId parent_id, const SystemCall& call) {
   raise_move_fence(parent_id);
-  activities_.at(parent_id).repeated_calls.push_back(call);
+  fences_.at(parent_id).repeated_calls.push_back(call);
   repeat_lookups(parent_id, call);
 }
 
 void Coherence::repeat_lookups(InodeId parent_id, const SystemCall& call) {
   kernel_.look_up_arguments(call, [=, this, lookup_count = moving_lookup_count_](bool is_stale) {
     if (!is_stale || lookup_count == moving_lookup_count_) {  // ESTALE can have other causes.
-      std::vector<SystemCall>& calls = activities_.at(parent_id).repeated_calls;
+      std::vector<SystemCall>& calls = fences_.at(parent_id).repeated_calls;
       calls.erase(std::ranges::find(calls, call));
       lower_move_fence(parent_id);
     } else if (moving_directory_ids_.empty()) {
@@ -243,12 +243,19 @@ void Coherence::repeat_lookups(InodeId parent_id, const SystemCall& call) {
 void Coherence::raise_move_fence(InodeId directory_id) {
   invalidate_attributes(directory_id);
   raise_fence(directory_id);
-  ++own_call_count_;
+  begin_own_call();
 }
 
 void Coherence::lower_move_fence(InodeId directory_id) {
-  --own_call_count_;
+  end_own_call();
   lower_fence(directory_id);
+}
+
+void Coherence::finish_moved_entry(const Request& request, InodeId inode_id) {
+  if (const auto entry = moved_entries_.find({inode_id, request.thread_id});
+      entry != moved_entries_.end() && !entry->second.is_absent) {
+    moved_entries_.erase(entry);
+  }
 }
 
 }  // namespace epochfs::fuse

@@ -17,6 +17,7 @@
 namespace epochfs::fuse {
 namespace {
 
+constexpr std::string_view kUnreadRegisters = "unread";  // Matches no call in claim_restart.
 // The names of a directory are not cached for this long after a fence, which avoids the next one.
 constexpr Duration kContentionDuration = std::chrono::seconds(10);
 // Covers the rounding of the kernel's timeouts.
@@ -141,10 +142,7 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
     // the thread. It cannot if the thread may first sleep on a page of the file.
     has_changed = inode.lookup_count != 1 && would_drop_pages(inode, *child);
     // This reply may overtake an earlier one, and then applies its change.
-    const bool may_apply_change =
-        has_changed || std::ranges::any_of(replies_, [&](const auto& entry) {
-          return entry.second.drops_pages && entry.second.child_id == child->inode_id;
-        });
+    const bool may_apply_change = has_changed || has_page_dropping_reply(child->inode_id);
     const bool may_drop_pages =
         inode.open_count != 0 ||
         (may_apply_change && (may_be_open(inode) || may_have_pages(child->inode_id)));
@@ -153,7 +151,7 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
     }
     if (is_cached && inode.lookup_count != 1 && !inode.is_directory && may_apply_change) {
       // Further such lookups must not keep an open waiting.
-      is_cached = revalidated_files_[child->inode_id] == 0;
+      is_cached = record_revalidation(child->inode_id);
     }
     reply.attribute_timeout = choose_attribute_timeout(request, *child, lease_timeout);
   }
@@ -187,15 +185,11 @@ std::optional<EntryReply> Coherence::make_listed_entry(const Request& request,
   return make_entry(request, directory_id, entry.name, child);
 }
 
-void Coherence::record_listing(const Request& request, InodeId directory_id) {
-  record_reply(request, directory_id, 0);
-}
-
 void Coherence::record_removal(const Request& request, InodeId parent_id, std::string_view name) {
   record_implicit_change(request, parent_id);
   record_replaced_dentry(parent_id, name);
   const InodeId child_id = inodes_.remove_name(parent_id, name);
-  unlinked_ids_[request.thread_id] = child_id;
+  record_unlink(request.thread_id, child_id);
   record_link_change(child_id);
   invalidate_misapplied_inodes(request);
 }
@@ -208,7 +202,7 @@ void Coherence::record_rename(const Request& request, InodeId source_parent_id,
   const auto [source_id, target_id] =
       inodes_.move_name(source_parent_id, source_name, target_parent_id, target_name, is_exchange);
   if (target_id != 0 && !is_exchange) {
-    unlinked_ids_[request.thread_id] = target_id;
+    record_unlink(request.thread_id, target_id);
   }
   record_implicit_change(request, source_parent_id);
   record_implicit_change(request, target_parent_id);
@@ -222,9 +216,7 @@ void Coherence::record_rename(const Request& request, InodeId source_parent_id,
   const auto expire_moved_name = [&](InodeId old_parent_id, InodeId new_parent_id,
                                      std::string_view new_name) {
     const KernelInode* old_parent = inodes_.find_inode(old_parent_id);
-    const Activity* activity = find_activity(old_parent_id);
-    if ((old_parent != nullptr && invalidations_.contains(old_parent->invalidation_id)) ||
-        (activity != nullptr && activity->fence_count != 0)) {
+    if ((old_parent != nullptr && is_invalidating(*old_parent)) || is_fenced(old_parent_id)) {
       fence_directory(new_parent_id, {std::string(new_name)});
     }
   };
@@ -237,10 +229,13 @@ void Coherence::record_rename(const Request& request, InodeId source_parent_id,
 // A GETATTR for a fenced directory may also come from the holder of the lock that the expiry needs.
 // So only path walks wait, at most until the stale dentries have timed out.
 Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
-  Activity& activity = activities_.at(directory_id);
-  const std::vector<SystemCall>& repeated_calls = activity.repeated_calls;
+  if (!is_fenced(directory_id)) {
+    return {};
+  }
+  const Fences& fences = fences_.at(directory_id);
+  const std::vector<SystemCall>& repeated_calls = fences.repeated_calls;
   if (request.has_passed_fence ||
-      (activity.fence_count == repeated_calls.size() &&
+      (fences.fence_count == repeated_calls.size() &&
        std::ranges::count(repeated_calls, request.thread_id, &SystemCall::thread_id) == 0)) {
     return {};
   }
@@ -249,10 +244,10 @@ Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
     ASSIGN_OR_RETURN(call, read_system_call(request));
   }
   if (call.kind == SystemCallKind::kPathWalk && std::ranges::count(repeated_calls, call) != 0) {
-    return postpone_request(request, activity.waiters);  // No timeout moves a dentry.
+    return wait_for_activity(request, directory_id);  // No timeout moves a dentry.
   }
   request.is_classified = true;
-  if (poll_clock_ >= activity.fence_end_time && activity.untimed_fence_count == 0) {
+  if (get_poll_clock() >= fences.fence_end_time && fences.untimed_fence_count == 0) {
     return {};
   }
   if (call.kind == SystemCallKind::kOutsidePathWalk) {
@@ -265,19 +260,22 @@ Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
 
 // The attributes of the directory must be invalid in the kernel.
 void Coherence::raise_fence(InodeId directory_id) {
-  Activity& activity = activities_[directory_id];
-  ++activity.fence_count;
-  start_fence_timeout(activity);
+  begin_activity(directory_id);
+  Fences& fences = fences_[directory_id];
+  ++fences.fence_count;
+  start_fence_timeout(fences);
 }
 
-void Coherence::start_fence_timeout(Activity& activity) const {
-  activity.fence_end_time = poll_clock_ + max_entry_timeout_ + kFenceMargin;
+void Coherence::start_fence_timeout(Fences& fences) const {
+  fences.fence_end_time = get_poll_clock() + max_entry_timeout_ + kFenceMargin;
 }
 
 void Coherence::lower_fence(InodeId directory_id) {
-  --activities_.at(directory_id).fence_count;
+  if (--fences_.at(directory_id).fence_count == 0) {
+    fences_.erase(directory_id);
+  }
   update_activity(directory_id);
-  resume_requests(polled_requests_);
+  resume_polled_requests();
 }
 
 // Expires `names` and every valid name behind a fence, and stops caching new ones. So a system call
@@ -295,7 +293,7 @@ void Coherence::fence_directory(InodeId directory_id, std::vector<std::string> n
   }
   invalidate_attributes(directory_id);
   raise_fence(directory_id);
-  ++activities_.at(directory_id).untimed_fence_count;
+  ++fences_.at(directory_id).untimed_fence_count;
   const Task on_expired = [this, directory_id,
                            forget_names =
                                track_recalled_names(directory_id, all_names[directory_id])] {
@@ -306,8 +304,8 @@ void Coherence::fence_directory(InodeId directory_id, std::vector<std::string> n
   invalidate_inodes({}, find_threads({range}),
                     [this, directory_id, on_expired,
                      names = std::move(all_names[directory_id])](const std::vector<InodeId>&) {
-                      --activities_.at(directory_id).untimed_fence_count;
-                      start_fence_timeout(activities_.at(directory_id));
+                      --fences_.at(directory_id).untimed_fence_count;
+                      start_fence_timeout(fences_.at(directory_id));
                       kernel_.expire_names(directory_id, names, on_expired);
                     });
 }
@@ -326,10 +324,11 @@ void Coherence::record_cleared_mode_bits(InodeId inode_id) {
       inodes_.record_name(parent_id, name, inode_id, /*is_valid=*/true);  // For the next recall.
     }
     invalidate_attributes(parent_id);
-    Activity& activity = activities_[parent_id];
-    activity.fence_end_time =
-        std::max(activity.fence_count++ == 0 ? Duration::zero() : activity.fence_end_time,
-                 poll_clock_ + kFenceMargin);
+    begin_activity(parent_id);
+    Fences& fences = fences_[parent_id];
+    fences.fence_end_time =
+        std::max(fences.fence_count++ == 0 ? Duration::zero() : fences.fence_end_time,
+                 get_poll_clock() + kFenceMargin);
     kernel_.expire_names(parent_id, entry.second, [this, parent_id] { lower_fence(parent_id); });
   }
 }
@@ -378,6 +377,25 @@ void Coherence::evict_unused_entries() {
   for (const auto& entry : inodes_.take_evicted_names()) {
     kernel_.expire_names(entry.first, entry.second,
                          [this, entry] { inodes_.confirm_eviction(entry.first, entry.second); });
+  }
+}
+
+Result<void> Coherence::restart_truncating_open(Request& request, InodeId inode_id) {
+  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  if (!claim_restart(request, call.registers)) {
+    return {};
+  }
+  PROBE("fuse.truncating_open_restarted");
+  return make_error(std::errc{ESTALE}, "the open that truncates inode_id={} must restart",
+                    inode_id);
+}
+
+void Coherence::record_restart(Request& request) {
+  if (request.restarts_call) {
+    fence_placeholders(request);
+    restarted_calls_.try_emplace(request.thread_id, kUnreadRegisters);
+  } else if (request.kind == RequestKind::kMutation) {
+    restarted_calls_.erase(request.thread_id);
   }
 }
 

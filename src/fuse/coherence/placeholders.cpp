@@ -119,7 +119,7 @@ EntryReply Coherence::substitute_entry(InodeId parent_id, std::string_view name,
 
 EntryReply Coherence::make_placeholder(client::InodeView child, bool is_readable) {
   // A shard allocates its ids in ascending order, and so never reaches these.
-  const InodeId placeholder_id = make_id(get_shard_id(child.inode_id) + 1, 0) - ++last_sequence_;
+  const InodeId placeholder_id = make_id(get_shard_id(child.inode_id) + 1, 0) - allocate_sequence();
   if (is_readable) {
     readable_placeholders_[placeholder_id].inode_id = child.inode_id;
     client_->add_reference(child.inode_id);
@@ -160,6 +160,19 @@ void Coherence::record_link_change(InodeId inode_id) {
     invalidate_attributes(inode_id);
     inodes_.mark_parent_unknown(inode_id);
   }
+}
+
+// With a recalled name or a placeholder, the kernel may have locked another inode.
+void Coherence::record_locked_entry(const Request& request, InodeId parent_id,
+                                    std::string_view name) {
+  if (const InodeId child_id = inodes_.get_dentry_child(parent_id, name);
+      !substituted_ids_.contains(child_id) && find_recalled_names(parent_id, name).empty()) {
+    record_locked_file(request, child_id);
+  }
+}
+
+void Coherence::forget_placeholder(InodeId placeholder_id) {
+  client_->drop_references(readable_placeholders_.extract(placeholder_id).mapped().inode_id, 1);
 }
 
 }  // namespace epochfs::fuse

@@ -46,8 +46,8 @@ bool Coherence::advance_space_release(SpaceRelease& release) {
   using Phase = SpaceRelease::Phase;
   const InodeId file_id = release.file_id;
   // A polled truncation or write-back can depend on a fill, which can wait for this release.
-  if (!reserved_ids_.contains(file_id) ||
-      std::ranges::any_of(polled_requests_, [=](const RequestPointer& request) {
+  if (!has_reservation(file_id) ||
+      std::ranges::any_of(get_polled_requests(), [=](const RequestPointer& request) {
         return request->file_id == file_id && request->delays_write_back();
       })) {
     PROBE("fuse.space_release_cancelled");
@@ -84,7 +84,8 @@ bool Coherence::advance_space_release(SpaceRelease& release) {
   if (release.phase != Phase::kWriteBacks || !*release.is_phase_complete) {
     return false;
   }
-  release.last_write_back_sequence = std::min(release.last_write_back_sequence, last_sequence_);
+  release.last_write_back_sequence =
+      std::min(release.last_write_back_sequence, get_last_sequence());
   return !has_held_request(file_id, [&](const Request& request) {
     return request.kind == RequestKind::kWriteBack &&
            request.arrival_sequence <= release.last_write_back_sequence;
@@ -104,12 +105,8 @@ Task Coherence::start_phase(SpaceRelease& release, SpaceRelease::Phase phase) {
 // Returns whether it has removed a page from `release.ranges`. The pages of a held fill have no
 // data, and are reserved again before its reply. The last page of a WRITE may be dirty instead.
 bool Coherence::skip_locked_pages(SpaceRelease& release) {
-  const Activity* activity = find_activity(release.file_id);
-  if (activity == nullptr) {
-    return false;
-  }
   bool has_skipped = false;
-  for (const RequestPointer& request : activity->held_requests) {
+  for (const RequestPointer& request : get_held_requests(release.file_id)) {
     const bool is_fill = request->kind == RequestKind::kPageFill;
     if (!is_fill && request->kind != RequestKind::kCachedWrite) {
       continue;

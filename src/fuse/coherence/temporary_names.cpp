@@ -13,7 +13,7 @@ constexpr std::string_view kTemporaryNamePrefix = ".epochfs-refresh-\n";
 }  // namespace
 
 std::string Coherence::add_temporary_name(InodeId inode_id) {
-  std::string name = fmt::format("{}{}", kTemporaryNamePrefix, ++last_sequence_);
+  std::string name = fmt::format("{}{}", kTemporaryNamePrefix, allocate_sequence());
   temporary_names_[name] = inode_id;
   return name;
 }

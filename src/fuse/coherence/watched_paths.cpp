@@ -110,12 +110,12 @@ Result<void> Coherence::displace_directory(AccessUpdate& update, client::Operati
 
 tl::unexpected<Error> Coherence::walk_path(AccessUpdate& update, std::string path,
                                            const Task& on_done) {
-  ++own_call_count_;
+  begin_own_call();
   ++walk_count_;
   update.walk_start_time = runtime_.get_time();
   kernel_.look_up_path(std::move(path), [this, &update, on_done, resume = make_resume_task(update)](
                                             InodeId found_id, const Task& close_path) {
-    --own_call_count_;
+    end_own_call();
     --walk_count_;
     update.walk_start_time.reset();
     update.is_path_current = found_id == update.inode_id;

@@ -62,14 +62,6 @@ bool Coherence::apply_update(const proto::WatchUpdate& update, const Task& on_do
   return true;
 }
 
-// An update can need leases and the locks of directories, which a cut office can block for any
-// time. The servers would expire a session that leaves it unanswered for longer than the lease
-// period.
-TimePoint Coherence::get_update_deadline() const {
-  return runtime_.get_time() +
-         std::max(client_->get_remaining_lease_duration(), write_back_margin_);
-}
-
 // From Linux 6.18 on, the kernel can forget a directory that nothing uses, which ends its watch.
 void Coherence::update_unless_idle(InodeId inode_id, const Task& on_done) {
   const KernelInode& inode = *inodes_.find_inode(inode_id);
@@ -86,8 +78,7 @@ void Coherence::update_unless_idle(InodeId inode_id, const Task& on_done) {
     return;
   }
   kernel_.release_inodes(std::move(subtree));
-  runtime_.start_timer(kForgetDelay,
-                       lifetime_.guard_callback([=, this] { update_access(inode_id, on_done); }));
+  start_timer(kForgetDelay, [=, this] { update_access(inode_id, on_done); });
 }
 
 void Coherence::update_access(InodeId inode_id, const Task& on_done) {
@@ -139,22 +130,22 @@ void Coherence::poll_access_update(const std::shared_ptr<AccessUpdate>& update) 
   if (!update->on_done) {
     return;
   }
-  runtime_.start_timer(kDeadlockPollInterval, lifetime_.guard_callback([this, update] {
+  start_timer(kDeadlockPollInterval, [this, update] {
     const TimePoint now = runtime_.get_time();
-    if (update->walk_start_time && held_own_request_count_ != 0) {
+    if (update->walk_start_time && has_held_own_request()) {
       update->walk_start_time = now;  // It may be waiting for a lease instead of a lock.
     }
     const bool may_deadlock = std::ranges::any_of(
         watcher_wait_locks_, [&](const auto& lock) { return may_need_lock(*update, lock.second); });
     const bool is_blocked =
-        update->walk_start_time && held_request_count_ > walk_count_ &&
+        update->walk_start_time && get_held_count() > walk_count_ &&
         now >= *update->walk_start_time + (may_deadlock ? 2 * kDeadlockPollInterval : kWalkTimeout);
     if (update->on_done && (is_blocked || now >= update->deadline)) {
       PROBE("fuse.update_answered_early");
       answer_access_update(*update);
     }
     poll_access_update(update);
-  }));
+  });
 }
 
 void Coherence::answer_access_update(AccessUpdate& update) {
@@ -196,7 +187,7 @@ void Coherence::record_cancelled_change(const Request& request) {
     inode->are_permissions_confirmed = false;
     inode->may_have_old_group = true;
     inode->lost_access_mask |= request.lost_access_mask;
-    inode->access_sequence = last_sequence_;
+    inode->access_sequence = get_last_sequence();
     invalidate_attributes(attributes_id);
   }
   post_task([this, attributes_id, inode_ids = request.changed_ids,

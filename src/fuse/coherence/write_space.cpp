@@ -37,7 +37,7 @@ Result<void> Coherence::find_write_range(Request& request, InodeId inode_id) {
   }
   const SystemCall call = kernel_.read_system_call(request.thread_id);
   if (call.kind == SystemCallKind::kRunning) {
-    runtime_.start_timer(kSleepPollInterval, lifetime_.guard_callback(make_resume_task(request)));
+    start_timer(kSleepPollInterval, make_resume_task(request));
     return tl::unexpected(Error{kPostponed});
   }
   request.is_classified = true;
@@ -64,13 +64,12 @@ Result<void> Coherence::find_write_range(Request& request, InodeId inode_id) {
 // Follows record_announcement in the same attempt. Returns false if the call must fail.
 Result<bool> Coherence::reserve_announced_write(Request& request, client::Operation& operation,
                                                 InodeId inode_id) {
-  if (!request.writing_call || !reserved_ids_.contains(inode_id) ||
-      !client_->may_have_holes(inode_id)) {
+  if (!request.writing_call || !has_reservation(inode_id) || !client_->may_have_holes(inode_id)) {
     return true;
   }
   Result<void> result = operation.reserve_write(inode_id, request.write_range);
-  if (const auto write = announced_writes_.find(inode_id); write != announced_writes_.end()) {
-    write->second.has_unknown_range |= result && !request.write_range;
+  if (result && !request.write_range && find_announced_write(inode_id) != nullptr) {
+    set_unknown_range(inode_id, true);
   }
   if (lacks_space(result) && !request.write_range) {
     if (client_->get_overdraft_state(inode_id) != proto::OVERDRAFT_EXHAUSTED) {
@@ -100,8 +99,8 @@ Result<bool> Coherence::reserve_announced_write(Request& request, client::Operat
 // unknown, `write` takes the held space, and the same amount is held again.
 Result<void> Coherence::reserve_next_part(Request& write, client::Operation& operation) {
   const InodeId inode_id = write.file_id;
-  const auto call = announced_writes_.find(inode_id);
-  if (call == announced_writes_.end() || !call->second.has_unknown_range) {
+  const Resize* call = find_announced_write(inode_id);
+  if (call == nullptr || !call->has_unknown_range) {
     return {};
   }
   RETURN_IF_ERROR(operation.reserve_write(inode_id, write.range));
@@ -112,7 +111,7 @@ Result<void> Coherence::reserve_next_part(Request& write, client::Operation& ope
     return result;
   }
   RETURN_IF_ERROR(admit_unreserved_write(write, inode_id));
-  call->second.has_unknown_range = false;
+  set_unknown_range(inode_id, false);
   return {};
 }
 
@@ -141,17 +140,16 @@ Result<void> Coherence::admit_unreserved_write(Request& request, InodeId inode_i
 // A write that sleeps on its buffer would make the shard wait for its held space until the timeout
 // of the recall. Returns whether it continues without that space, as after admit_unreserved_write.
 bool Coherence::release_stalled_write(InodeId inode_id) {
-  const auto write = announced_writes_.find(inode_id);
-  if (write == announced_writes_.end() || !write->second.has_unknown_range ||
-      unreserved_write_.first != 0 ||
+  const Resize* write = find_announced_write(inode_id);
+  if (write == nullptr || !write->has_unknown_range || unreserved_write_.first != 0 ||
       client_->get_overdraft_state(inode_id) == proto::OVERDRAFT_EXHAUSTED) {
     return false;
   }
   PROBE("fuse.stalled_write_released");
-  write->second.has_unknown_range = false;
-  written_back_ranges_ = std::exchange(write->second.written_back_ranges, {});
+  set_unknown_range(inode_id, false);
+  written_back_ranges_ = take_written_back_ranges(inode_id);
   drop_pages(inode_id, kAllPages, nullptr);
-  record_unreserved_write(inode_id, write->second.sequence);
+  record_unreserved_write(inode_id, write->sequence);
   return true;
 }
 
@@ -168,20 +166,12 @@ void Coherence::record_unreserved_write(InodeId inode_id, uint64_t sequence) {
 
 void Coherence::record_write_back(const Request& write_back, std::string_view data) {
   const ByteRange& range = write_back.range;
-  if (const auto write = announced_writes_.find(write_back.file_id);
-      write != announced_writes_.end() && write->second.has_unknown_range) {
-    add_range(write->second.written_back_ranges, range);
-    watch_announced_write(write_back.file_id);  // The list must not grow after the call.
-  }
+  record_written_back_range(write_back);
   if (unreserved_write_.first != write_back.file_id) {
     return;
   }
   add_range(written_back_ranges_, range);
-  const Activity* activity = find_activity(write_back.file_id);
-  if (activity == nullptr) {
-    return;
-  }
-  for (const RequestPointer& write : activity->held_requests) {
+  for (const RequestPointer& write : get_held_requests(write_back.file_id)) {
     if (write->kind != RequestKind::kCachedWrite || may_have_refilled_page(*write)) {
       continue;
     }

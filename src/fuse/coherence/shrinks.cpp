@@ -1,0 +1,100 @@
+// A refresh that lowers the size of a watched file without its lease.
+
+#include <chrono>
+#include <memory>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr Duration kShrinkPollInterval = std::chrono::milliseconds(2);
+// After this long, a refresh counts as blocked by a held request, if there is one.
+constexpr Duration kShrinkTimeout = std::chrono::seconds(1);
+
+}  // namespace
+
+// No notification lowers the size, so this starts a refresh whose GETATTR needs no lease.
+void Coherence::start_shrink(InodeId inode_id, const proto::Status& status, const Task& on_done) {
+  PROBE("fuse.size_lowered");
+  record_size(*inodes_.find_inode(inode_id), status.size_bytes());
+  const auto file = std::make_shared<proto::Object>();
+  file->set_inode_id(inode_id);
+  *file->mutable_status() = status;
+  start_refresh(inode_id, /*thread_id=*/0);
+  refreshes_.at(inode_id).shrunk_file = file;
+  poll_shrink(file, runtime_.get_time() + kShrinkTimeout, get_update_deadline(), on_done);
+}
+
+// The refresh can need a page or the lock of a directory, whose holder may be waiting for the
+// writer.
+void Coherence::poll_shrink(const std::shared_ptr<proto::Object>& file, TimePoint stall_time,
+                            TimePoint deadline, const Task& on_done) {
+  const Refresh& refresh = get_refresh(file->inode_id());
+  if (refresh.shrunk_file == file) {
+    if ((refresh.call_count != 0 || has_page_job(file->inode_id())) &&
+        runtime_.get_time() < (get_held_count() != 0 ? stall_time : deadline)) {
+      start_timer(kShrinkPollInterval,
+                  [=, this] { poll_shrink(file, stall_time, deadline, on_done); });
+      return;
+    }
+    refreshes_.at(file->inode_id()).shrunk_file = nullptr;
+  }
+  on_done();
+}
+
+// The reply has no timeout, so the kernel uses only its size, mode, owner and link count.
+std::optional<AttributeReply> Coherence::make_shrink_reply(const Request& request,
+                                                           client::Operation& operation,
+                                                           InodeId inode_id) {
+  const Refresh& refresh = get_refresh(inode_id);
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  if (refresh.shrunk_file == nullptr || inode == nullptr || refresh.call_count != 1 ||
+      !get_held_requests(inode_id).empty() ||
+      refresh.shrunk_file->status().size_bytes() != inode->reported.size_bytes ||
+      operation.peek_attributes(inode_id)) {
+    return std::nullopt;
+  }
+  proto::Access& access = *refresh.shrunk_file->mutable_access();
+  access.set_type(proto::FILE_TYPE_REGULAR);
+  access.set_mode(inode->reported.mode);
+  access.set_user_id(inode->reported.user_id);
+  access.set_group_id(inode->reported.group_id);
+  access.mutable_parent_ids()->Resize(static_cast<int>(inode->reported_link_count), 0);
+  track_refresh_resize(request, inode_id, inode->reported.size_bytes);
+  refreshes_.at(inode_id).is_answered = refresh.is_running;
+  return AttributeReply{
+      {inode_id, &access, &refresh.shrunk_file->status(), /*is_status_leased=*/false}};
+}
+
+// Returns whether `fill` lies beyond the end of a shrinking file. Its empty reply needs no lease,
+// and lets the kernel's truncation return before the file can grow.
+Result<bool> Coherence::fill_beyond_shrink(Request& fill) {
+  const InodeId inode_id = fill.file_id;
+  const Refresh& refresh = get_refresh(inode_id);
+  if (refresh.shrunk_file == nullptr || !refresh.shrunk_file->has_access()) {
+    return false;
+  }
+  const uint64_t size_bytes = refresh.shrunk_file->status().size_bytes();
+  const KernelInode& inode = *inodes_.find_inode(inode_id);
+  if (fill.range.end <= size_bytes || inode.reported.size_bytes != size_bytes) {
+    return false;
+  }
+  if (refresh.is_running) {
+    return poll_request(fill);
+  }
+  const bool is_last_page =
+      fill.range.begin < size_bytes && fill.range.end - fill.range.begin <= options_.page_bytes;
+  if (!inode.is_size_confirmed || is_last_page) {
+    return false;
+  }
+  if (fill.range.begin < size_bytes) {  // The kernel repeats a failed read-ahead page by page.
+    return make_error(std::errc::interrupted, "inode_id={} is shrinking", inode_id);
+  }
+  PROBE("fuse.fill_beyond_shrink");
+  post_task([this, inode_id, range = fill.range] { drop_pages(inode_id, range, nullptr); });
+  return true;
+}
+
+}  // namespace epochfs::fuse
