@@ -59,7 +59,7 @@ class RecallOrder : public testing::Test {
     auto request = std::make_shared<Request>();
     static_cast<RequestArguments&>(*request) = arguments;
     request->thread_id = thread_id;
-    coherence_.start_request(*request);
+    coherence_.get_requests().start_request(*request);
     return request;
   }
 
@@ -73,7 +73,7 @@ class RecallOrder : public testing::Test {
   // waits for a lease. The kernel does not have the inode at the first notification.
   void recall_missing_file(const std::vector<uint64_t>& positions) {
     const RequestPointer lock_holder = start_request(kOtherThreadId);
-    coherence_.hold_request(*lock_holder);
+    coherence_.get_requests().hold_request(*lock_holder);
     for (const uint64_t position : positions) {
       coherence_.invalidate_ranges({make_key_range(file_id_, position)},
                                    [this] { ++release_count_; });
@@ -81,7 +81,7 @@ class RecallOrder : public testing::Test {
     std::exchange(kernel_.inode_jobs, {}).at(0)({file_id_});
     cluster_.run_for(100ms);
     ASSERT_EQ(release_count_, 1);
-    coherence_.finish_request(*lock_holder, {});
+    coherence_.get_requests().finish_request(*lock_holder, {});
   }
 
   // Returns whether the GETATTR of the directory is answered within 3 s.
@@ -112,7 +112,7 @@ class RecallOrder : public testing::Test {
 TEST_F(RecallOrder, ADrainWaitsForAStarvedFillOnlyIfThatHasItsLease) {
   const RequestPointer fill =
       start_request(kCallerThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
-  coherence_.hold_request(*fill);
+  coherence_.get_requests().hold_request(*fill);
   fill->missed_lease_count = 2;
   fill->waits_for_client = true;
   for (const bool has_lease : {false, true}) {
@@ -134,7 +134,7 @@ TEST_F(RecallOrder, ADrainWaitsForAStarvedFillOfAMappableFileWithoutAReservation
   ASSERT_TRUE(coherence_.open_file(kCallerThreadId, file_id_, O_RDWR).is_mappable);
   const RequestPointer fill =
       start_request(kCallerThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
-  coherence_.hold_request(*fill);
+  coherence_.get_requests().hold_request(*fill);
   fill->missed_lease_count = 2;
   fill->waits_for_client = true;
   ASSERT_TRUE(
@@ -151,7 +151,7 @@ TEST_F(RecallOrder, ADrainWaitsForAStarvedFillOfAMappableFileWithoutAReservation
 TEST_F(RecallOrder, ADrainWaitsForTheThreadScanOfAStarvedFill) {
   const RequestPointer fill =
       start_request(kCallerThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
-  coherence_.hold_request(*fill);
+  coherence_.get_requests().hold_request(*fill);
   fill->missed_lease_count = 2;
   ASSERT_TRUE(
       coherence_.write_back_ranges({make_object_range(file_id_)}, [this] { ++release_count_; }));

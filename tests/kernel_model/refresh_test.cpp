@@ -79,7 +79,7 @@ class EventOrder : public testing::Test {
     auto request = std::make_shared<Request>();
     static_cast<RequestArguments&>(*request) = arguments;
     request->thread_id = thread_id;
-    coherence_.start_request(*request);
+    coherence_.get_requests().start_request(*request);
     return request;
   }
 
@@ -162,7 +162,7 @@ TEST_F(EventOrder, APageJobStopsWaitingForATruncationWhenTheReservationEnds) {
       start_request(kCallerThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
   ASSERT_OK(writer_.run_attempt(
       [&](client::Operation& operation) { return coherence_.read_data(*fill, operation, mode); }));
-  coherence_.hold_request(
+  coherence_.get_requests().hold_request(
       *start_request(kCallerThreadId,
                      {.kind = RequestKind::kMutation, .file_id = file_id_, .is_truncation = true}));
   bool is_job_finished = false;

@@ -85,7 +85,7 @@ bool Coherence::is_ready_for_write(client::Operation& operation, InodeId inode_i
 
 Result<void> Coherence::classify_announcement(Request& request, InodeId inode_id) {
   if (!request.data_change) {
-    ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+    ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
     record_announcing_call(request, inode_id, call);
   }
   return {};
@@ -100,7 +100,7 @@ void Coherence::record_announcing_call(Request& request, InodeId inode_id, const
   } else if (call.data_change == DataChange::kUnknown) {
     request.file_id = inode_id;
     if (request.is_held) {
-      track_request(request);
+      requests_.track_request(request);
     }
   }
 }
@@ -124,10 +124,10 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
   }
   if (is_awaited && (!has_reservation(inode_id) || is_lease_ending())) {
     end_announced_write(inode_id);
-    return poll_request(request);
+    return requests_.poll_request(request);
   }
   if (is_lease_ending() || has_erased_page(inode_id)) {
-    return poll_request(request);
+    return requests_.poll_request(request);
   }
   RETURN_IF_ERROR(prepare_last_fill(operation, inode_id, /*size_bytes=*/0));
   ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
@@ -143,7 +143,7 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
   if (const AppendState& state = append_states_[inode_id];
       is_append && would_resize(view) && state.raise_sequence == 0 && !state.has_size_waiter &&
       !may_have_readers && !is_raising_size(inode_id) && !may_have_pages(inode_id) &&
-      !has_held_request(
+      !requests_.has_held_request(
           inode_id, [](const Request& other) { return other.kind == RequestKind::kPageFill; })) {
     record_size(inode, view.get_size_bytes());
     record_announcement(request, inode_id, inode.min_size_bytes, /*is_misplaced=*/true);
@@ -196,10 +196,11 @@ Result<void> Coherence::exclude_readers(Request& request, InodeId inode_id) {
     };
     return other.kind == RequestKind::kPageFill && std::ranges::none_of(resizes, may_be_followed);
   };
-  if (request.page_drop_count < kMaxDropCount && has_held_request(inode_id, is_independent_fill)) {
+  if (request.page_drop_count < kMaxDropCount &&
+      requests_.has_held_request(inode_id, is_independent_fill)) {
     request.excludes_fills = false;
-    resume_activity_waiters(inode_id);
-    return poll_request(request);
+    requests_.resume_activity_waiters(inode_id);
+    return requests_.poll_request(request);
   }
   if (std::exchange(request.excludes_fills, true)) {
     return {};
@@ -209,7 +210,7 @@ Result<void> Coherence::exclude_readers(Request& request, InodeId inode_id) {
   invalidate_attributes(inode_id);
   const absl::btree_set<pid_t>& thread_ids = append_states_[inode_id].reading_thread_ids;
   invalidate_inodes({}, {thread_ids.begin(), thread_ids.end()},
-                    [this, inode_id, resume = make_resume_task(request)](
+                    [this, inode_id, resume = requests_.make_resume_task(request)](
                         const std::vector<InodeId>&) { drop_pages(inode_id, kAllPages, resume); });
   return tl::unexpected(Error{kPostponed});
 }
@@ -245,7 +246,7 @@ void Coherence::record_announcement(const Request& request, InodeId inode_id, ui
     return;
   }
   // A write would hold the lock of the inode.
-  if (has_held_request(inode_id, [&](const Request& other) {
+  if (requests_.has_held_request(inode_id, [&](const Request& other) {
         return &other != &request && (other.holds_inode_lock || other.is_truncation ||
                                       other.kind == RequestKind::kCachedWrite);
       })) {
@@ -279,7 +280,7 @@ void Coherence::record_raised_size(InodeId inode_id) {
     return;
   }
   AppendState& state = append_states_[inode_id];
-  state.raise_sequence = allocate_sequence();
+  state.raise_sequence = requests_.allocate_sequence();
   state.informed_thread_ids.clear();
   kernel_.pass_inode_lock(inode_id, [this, inode_id, sequence = state.raise_sequence] {
     if (const auto current = append_states_.find(inode_id);
@@ -303,7 +304,7 @@ Result<void> Coherence::follow_announced_write(Request& request, const client::I
     RETURN_IF_ERROR(follow_resize(request, view.inode_id, write));
   }
   // An unknown call that waits may hold the lock, so that an earlier announcement cannot end.
-  const bool may_be_obsolete = has_held_request(view.inode_id, [](const Request& other) {
+  const bool may_be_obsolete = requests_.has_held_request(view.inode_id, [](const Request& other) {
     return other.data_change == DataChange::kUnknown;
   });
   if (write.is_applied || may_be_obsolete || request.kind != RequestKind::kPageFill ||
@@ -311,13 +312,13 @@ Result<void> Coherence::follow_announced_write(Request& request, const client::I
     return {};
   }
   // A write faults in its buffer only after it has zeroed the gap.
-  if (find_held_request([&](const Request& other) {
+  if (requests_.find_held_request([&](const Request& other) {
         return other.kind == RequestKind::kPageFill && other.file_id != view.inode_id &&
                other.thread_id == write.thread_id;
       }) != nullptr) {
     return {};
   }
-  ASSIGN_OR_RETURN(const SystemCall call, inspect_thread(request, write.thread_id));
+  ASSIGN_OR_RETURN(const SystemCall call, requests_.inspect_thread(request, write.thread_id));
   return call.is_faulting ? Result<void>() : follow_page_truncation(request, write, view);
 }
 

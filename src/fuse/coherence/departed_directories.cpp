@@ -44,11 +44,13 @@ tl::unexpected<Error> Coherence::revoke_subtree(AccessUpdate& update) {
   for (const InodeId directory_id : directory_ids) {
     ranges.push_back(make_key_range(directory_id, kAccessPosition));
   }
-  const Task on_invalidated = [this, &update, directory_ids, resume = make_resume_task(update)] {
+  const Task on_invalidated = [this, &update, directory_ids,
+                               resume = requests_.make_resume_task(update)] {
     update.departed_path = inodes_.find_path(update.inode_id);
     revoke_directories(directory_ids, resume);
   };
-  post_task([this, ranges, on_invalidated] { start_invalidation(ranges, on_invalidated); });
+  context_.post_task(
+      [this, ranges, on_invalidated] { start_invalidation(ranges, on_invalidated); });
   return tl::unexpected(Error{kPostponed});
 }
 
@@ -70,7 +72,7 @@ void Coherence::revoke_directories(const absl::btree_set<InodeId>& directory_ids
       kernel_.drop_names(node_id, std::move(element->second), finish_step);
     }
   }
-  post_task(finish_step);
+  context_.post_task(finish_step);
 }
 
 }  // namespace epochfs::fuse

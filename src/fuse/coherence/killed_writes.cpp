@@ -72,7 +72,7 @@ Result<void> Coherence::follow_killed_write(Request& fill) {
       state->second.cached_handle_count == 0 ||
       fill.range.end <= inodes_.find_inode(inode_id)->outdated_sizes.begin ||
       find_announced_write(inode_id) != nullptr ||
-      has_held_request(inode_id, [](const Request& other) {
+      requests_.has_held_request(inode_id, [](const Request& other) {
         return other.holds_inode_lock || other.is_truncation ||
                other.kind == RequestKind::kCachedWrite || other.kind == RequestKind::kDirectWrite;
       })) {
@@ -90,7 +90,7 @@ Result<void> Coherence::follow_killed_write(Request& fill) {
             return !is_in_killed_call(thread_id) || is_writing_other_file(thread_id, inode_id);
           });
         },
-        [&fill, thread_ids, resume = make_resume_task(fill)] {
+        [&fill, thread_ids, resume = requests_.make_resume_task(fill)] {
           fill.killed_thread_ids = std::move(*thread_ids);
           fill.is_scanning_threads = false;
           resume();
@@ -99,7 +99,7 @@ Result<void> Coherence::follow_killed_write(Request& fill) {
   }
   for (std::vector<pid_t>& thread_ids = fill.killed_thread_ids; !thread_ids.empty();
        thread_ids.pop_back()) {
-    ASSIGN_OR_RETURN(const SystemCall call, inspect_thread(fill, thread_ids.back()));
+    ASSIGN_OR_RETURN(const SystemCall call, requests_.inspect_thread(fill, thread_ids.back()));
     if ((call.is_zeroing_pages || call.kind == SystemCallKind::kRunning) &&
         is_in_killed_call(call.thread_id)) {
       RETURN_IF_ERROR(

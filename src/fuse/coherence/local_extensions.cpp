@@ -30,10 +30,10 @@ Result<std::optional<uint64_t>> Coherence::follow_local_extension(Request& reque
     return request.awaited_size_bytes;
   }
   request.awaited_size_bytes = size_bytes;
-  if (is_raising_size(inode_id) || has_held_request(inode_id, [&](const Request& other) {
+  if (is_raising_size(inode_id) || requests_.has_held_request(inode_id, [&](const Request& other) {
         return other.is_truncation && belongs_to_resize(other);
       })) {
-    return wait_for_activity(request, inode_id);
+    return requests_.wait_for_activity(request, inode_id);
   }
   // After raise_size, a truncation would find its size unchanged and keep the last page.
   if (resize.kind == RequestKind::kMutation) {
@@ -49,12 +49,12 @@ Result<std::optional<uint64_t>> Coherence::follow_local_extension(Request& reque
         current != locked_resizes_.end() && current->second.sequence == sequence) {
       current->second.stored_size_bytes = size_bytes;
     }
-    for (const RequestPointer& waiter : get_activity_waiters(inode_id)) {
+    for (const RequestPointer& waiter : requests_.get_activity_waiters(inode_id)) {
       waiter->has_awaited_size |=
           waiter->awaited_size_bytes != 0 && waiter->awaited_size_bytes <= size_bytes;
     }
   });
-  return wait_for_activity(request, inode_id);
+  return requests_.wait_for_activity(request, inode_id);
 }
 
 }  // namespace epochfs::fuse

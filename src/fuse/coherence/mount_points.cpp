@@ -73,13 +73,13 @@ Result<std::optional<EntryReply>> Coherence::keep_mounts(Request& request,
   if (!*revalidation.has_mounts) {
     return std::nullopt;
   }
-  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
-  ASSIGN_OR_RETURN(const std::vector<std::string> paths, read_paths(request, call));
+  ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
+  ASSIGN_OR_RETURN(const std::vector<std::string> paths, requests_.read_paths(request, call));
   if (!checks_last_directory(call) && !is_inner_name(paths, name)) {
     return std::nullopt;
   }
   if (!std::exchange(request.has_followed_move, true)) {  // Such a call holds no lock.
-    post_task([this, directory_id, resume = make_resume_task(request)] {
+    context_.post_task([this, directory_id, resume = requests_.make_resume_task(request)] {
       update_access(directory_id, resume);
     });
     return tl::unexpected(Error{kPostponed});
@@ -105,7 +105,8 @@ tl::unexpected<Error> Coherence::find_mounts(Request& request, std::string_view 
   const auto names = std::make_shared<std::set<std::string>>();
   kernel_.run_inspection(
       [names, &kernel = kernel_] { *names = kernel.list_mount_point_names(); },
-      [this, names, &request, old_name = std::string(name), resume = make_resume_task(request)] {
+      [this, names, &request, old_name = std::string(name),
+       resume = requests_.make_resume_task(request)] {
         Revalidation& revalidation = request.revalidation.value();
         const std::string path = inodes_.find_path(revalidation.directory_id).value_or(old_name);
         revalidation.has_mounts = names->contains(old_name) ||

@@ -50,7 +50,7 @@ Result<bool> Coherence::can_use_placeholder(Request& request, const SystemCall& 
       (call.may_create_entry && call.kind == SystemCallKind::kOutsidePathWalk)) {
     return call.accepts_placeholder;
   }
-  ASSIGN_OR_RETURN(const std::vector<std::string> paths, read_paths(request, call));
+  ASSIGN_OR_RETURN(const std::vector<std::string> paths, requests_.read_paths(request, call));
   return is_last_name(paths, name);
 }
 
@@ -63,7 +63,7 @@ Result<bool> Coherence::is_restarted_change(Request& request, InodeId parent_id,
   if (restart == restarted_calls_.end()) {
     return false;
   }
-  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
   if (call.registers != restart->second) {
     restarted_calls_.erase(restart);
     return false;
@@ -83,7 +83,7 @@ Result<EntryReply> Coherence::make_moved_entry(Request& request, InodeId parent_
                                                const client::InodeView& child) {
   SystemCall call;
   if (!kernel_.is_own_thread(request.thread_id)) {
-    ASSIGN_OR_RETURN(call, read_system_call(request));
+    ASSIGN_OR_RETURN(call, requests_.read_system_call(request));
   }
   if (was_absent_during_call(call, parent_id, name)) {
     PROBE("fuse.restart_found_absent_name");
@@ -137,7 +137,7 @@ Result<void> Coherence::confirm_moved_entry(Request& request, client::Operation&
   if (entry == moved_entries_.end()) {
     return {};
   }
-  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
   MovedEntry& moved = entry->second;
   if (moved.must_restart) {
     const bool is_same_call = call.registers == moved.registers;
@@ -161,7 +161,7 @@ Result<void> Coherence::confirm_moved_entry(Request& request, client::Operation&
     ++moved.repeat_count;
     request.is_classified = false;
     prepare_restart(parent_id, call);
-    return wait_for_activity(request, parent_id);
+    return requests_.wait_for_activity(request, parent_id);
   }
   const auto is_parent_range = [&](const KeyRange& range) {
     return range.overlaps(make_object_range(parent_id));
@@ -173,7 +173,7 @@ Result<void> Coherence::confirm_moved_entry(Request& request, client::Operation&
     return wait_for_drain(request);  // That recall would not wait for the thread.
   }
   moved.is_absent = !child && child.error().code == std::errc::no_such_file_or_directory;
-  hold_request(request);  // A recall waits only for the threads of held requests.
+  requests_.hold_request(request);  // A recall waits only for the threads of held requests.
   return {};
 }
 
@@ -243,11 +243,11 @@ void Coherence::repeat_lookups(InodeId parent_id, const SystemCall& call) {
 void Coherence::raise_move_fence(InodeId directory_id) {
   invalidate_attributes(directory_id);
   raise_fence(directory_id);
-  begin_own_call();
+  requests_.begin_own_call();
 }
 
 void Coherence::lower_move_fence(InodeId directory_id) {
-  end_own_call();
+  requests_.end_own_call();
   lower_fence(directory_id);
 }
 

@@ -241,13 +241,13 @@ Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
   }
   SystemCall call;
   if (!request.is_classified) {
-    ASSIGN_OR_RETURN(call, read_system_call(request));
+    ASSIGN_OR_RETURN(call, requests_.read_system_call(request));
   }
   if (call.kind == SystemCallKind::kPathWalk && std::ranges::count(repeated_calls, call) != 0) {
-    return wait_for_activity(request, directory_id);  // No timeout moves a dentry.
+    return requests_.wait_for_activity(request, directory_id);  // No timeout moves a dentry.
   }
   request.is_classified = true;
-  if (get_poll_clock() >= fences.fence_end_time && fences.untimed_fence_count == 0) {
+  if (requests_.get_poll_clock() >= fences.fence_end_time && fences.untimed_fence_count == 0) {
     return {};
   }
   if (call.kind == SystemCallKind::kOutsidePathWalk) {
@@ -255,27 +255,27 @@ Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
     request.has_passed_fence = true;
     return {};
   }
-  return poll_request(request);
+  return requests_.poll_request(request);
 }
 
 // The attributes of the directory must be invalid in the kernel.
 void Coherence::raise_fence(InodeId directory_id) {
-  begin_activity(directory_id);
+  requests_.begin_activity(directory_id);
   Fences& fences = fences_[directory_id];
   ++fences.fence_count;
   start_fence_timeout(fences);
 }
 
 void Coherence::start_fence_timeout(Fences& fences) const {
-  fences.fence_end_time = get_poll_clock() + max_entry_timeout_ + kFenceMargin;
+  fences.fence_end_time = requests_.get_poll_clock() + max_entry_timeout_ + kFenceMargin;
 }
 
 void Coherence::lower_fence(InodeId directory_id) {
   if (--fences_.at(directory_id).fence_count == 0) {
     fences_.erase(directory_id);
   }
-  update_activity(directory_id);
-  resume_polled_requests();
+  requests_.update_activity(directory_id);
+  requests_.resume_polled_requests();
 }
 
 // Expires `names` and every valid name behind a fence, and stops caching new ones. So a system call
@@ -324,11 +324,11 @@ void Coherence::record_cleared_mode_bits(InodeId inode_id) {
       inodes_.record_name(parent_id, name, inode_id, /*is_valid=*/true);  // For the next recall.
     }
     invalidate_attributes(parent_id);
-    begin_activity(parent_id);
+    requests_.begin_activity(parent_id);
     Fences& fences = fences_[parent_id];
     fences.fence_end_time =
         std::max(fences.fence_count++ == 0 ? Duration::zero() : fences.fence_end_time,
-                 get_poll_clock() + kFenceMargin);
+                 requests_.get_poll_clock() + kFenceMargin);
     kernel_.expire_names(parent_id, entry.second, [this, parent_id] { lower_fence(parent_id); });
   }
 }
@@ -344,13 +344,13 @@ void Coherence::release_orphan(InodeId inode_id) {
   }
   if (!inode->is_directory) {
     inodes_.release_file(inode_id);
-    post_task([this] { evict_unused_entries(); });
+    context_.post_task([this] { evict_unused_entries(); });
   } else if (++inode->orphan_report_count == 1) {
     kernel_.release_inodes({{.inode_id = inode_id}});
   } else if (inode->orphan_report_count == 2) {
     orphan_ids_.push_back(inode_id);
     if (orphan_ids_.size() == 1) {
-      post_task([this] { look_up_next_orphan(); });
+      context_.post_task([this] { look_up_next_orphan(); });
     }
   }
 }
@@ -381,7 +381,7 @@ void Coherence::evict_unused_entries() {
 }
 
 Result<void> Coherence::restart_truncating_open(Request& request, InodeId inode_id) {
-  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
   if (!claim_restart(request, call.registers)) {
     return {};
   }

@@ -65,7 +65,7 @@ Result<bool> Coherence::check_dentry(Request& request, client::Operation& operat
 // The restart finds no name with a timeout, and gets a placeholder for a new directory.
 tl::unexpected<Error> Coherence::restart_entry_change(Request& request,
                                                       const client::ChangedEntry& entry) {
-  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
   PROBE("fuse.outdated_dentry_restarted_call");
   claim_restart(request, call.registers);
   if (entry.new_parent_id != 0) {
@@ -82,7 +82,7 @@ void Coherence::invalidate_misapplied_inodes(const Request& request) {
   for (const InodeId inode_id : request.misapplied_inode_ids) {
     if (inodes_.find_inode(inode_id) != nullptr) {
       invalidate_attributes(inode_id);
-      post_task([this, inode_id] {
+      context_.post_task([this, inode_id] {
         start_invalidation({make_key_range(inode_id, kAccessPosition)}, [] {});
       });
     }

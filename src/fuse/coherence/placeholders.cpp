@@ -87,7 +87,7 @@ Result<bool> Coherence::needs_placeholder(Request& request, client::Operation& o
         kernel_.is_own_thread(request.thread_id)) {
       continue;
     }
-    ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+    ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
     if (call.kind != SystemCallKind::kUnknown && !call.may_rename) {
       return false;
     }
@@ -119,7 +119,8 @@ EntryReply Coherence::substitute_entry(InodeId parent_id, std::string_view name,
 
 EntryReply Coherence::make_placeholder(client::InodeView child, bool is_readable) {
   // A shard allocates its ids in ascending order, and so never reaches these.
-  const InodeId placeholder_id = make_id(get_shard_id(child.inode_id) + 1, 0) - allocate_sequence();
+  const InodeId placeholder_id =
+      make_id(get_shard_id(child.inode_id) + 1, 0) - requests_.allocate_sequence();
   if (is_readable) {
     readable_placeholders_[placeholder_id].inode_id = child.inode_id;
     client_->add_reference(child.inode_id);

@@ -25,14 +25,14 @@ void Coherence::record_reply(const Request& request, InodeId parent_id, InodeId 
   last_replies_[request.thread_id] = {
       parent_id,
       child_id,
-      allocate_sequence(),
+      requests_.allocate_sequence(),
       request.is_held || request.kind == RequestKind::kPageFill || request.is_truncation,
       request.kind == RequestKind::kMutation,
       request.is_truncation,
       request.kind == RequestKind::kListing || (parent_id == 0 && child_id == 0),
       drops_pages};
   if (last_replies_.size() > kMaxReplyCount && !std::exchange(is_trimming_replies_, true)) {
-    post_task([this] {
+    context_.post_task([this] {
       invalidate_inodes({}, find_threads({kAllKeys}),
                         [this](const std::vector<InodeId>&) { is_trimming_replies_ = false; });
     });
@@ -63,11 +63,12 @@ Result<void> Coherence::follow_threads(Request& request, std::vector<pid_t> thre
   if (thread_ids.empty()) {
     return {};
   }
-  invalidate_inodes({}, std::move(thread_ids),
-                    [on_done, resume = make_resume_task(request)](const std::vector<InodeId>&) {
-                      on_done();
-                      resume();
-                    });
+  invalidate_inodes(
+      {}, std::move(thread_ids),
+      [on_done, resume = requests_.make_resume_task(request)](const std::vector<InodeId>&) {
+        on_done();
+        resume();
+      });
   return tl::unexpected(Error{kPostponed});
 }
 
@@ -77,7 +78,7 @@ void Coherence::invalidate_inodes(std::vector<InodeId> inode_ids, std::vector<pi
   for (const InodeId inode_id : inode_ids) {
     record_notification(inode_id);
   }
-  auto on_invalidated = [this, inode_ids, thread_ids, sequence = get_last_sequence(),
+  auto on_invalidated = [this, inode_ids, thread_ids, sequence = requests_.get_last_sequence(),
                          on_done = std::move(on_done)](std::vector<InodeId> missing_ids) {
     for (const InodeId inode_id : inode_ids) {
       record_notification(inode_id);
@@ -139,7 +140,7 @@ Result<void> Coherence::follow_revalidations(Request& open, InodeId inode_id) {
   }
   PROBE("fuse.open_follows_revalidation");
   if (file->second == 0) {
-    file->second = allocate_sequence();
+    file->second = requests_.allocate_sequence();
   }
   return follow_threads(open, std::move(thread_ids), [this, inode_id, sequence = file->second] {
     if (const auto entry = revalidated_files_.find(inode_id);
@@ -170,7 +171,7 @@ Result<void> Coherence::follow_lookups(Request& request, const client::Operation
   if (!thread_ids.empty()) {
     request.follows_lookups = true;
     request.file_id = inode_id;
-    track_request(request);
+    requests_.track_request(request);
   }
   return follow_threads(request, std::move(thread_ids));
 }
@@ -202,9 +203,9 @@ void Coherence::run_after_lookups(InodeId inode_id, const Task& task) {
 // pads a short fill with zeros up to it.
 Result<void> Coherence::follow_truncations(Request& fill) {
   const InodeId inode_id = fill.file_id;
-  if (has_held_request(
+  if (requests_.has_held_request(
           inode_id, [](const Request& other) { return other.is_truncation && other.is_written; })) {
-    return wait_for_activity(fill, inode_id);
+    return requests_.wait_for_activity(fill, inode_id);
   }
   std::vector<pid_t> thread_ids;
   for (const auto& [thread_id, reply] : last_replies_) {

@@ -16,9 +16,9 @@ constexpr Duration kMaxCountedPollInterval = 10 * kPollInterval;
 
 }  // namespace
 
-void Coherence::start_request(Request& request) {
+void RequestTracker::start_request(Request& request) {
   request.arrival_sequence = ++last_sequence_;
-  forget_reply(request.thread_id);  // The thread has applied its previous reply.
+  coherence_.forget_reply(request.thread_id);  // The thread has applied its previous reply.
   // It runs as its own task, because the caller may hold a pointer to a KernelInode.
   if (inodes_.is_packing_due() && !std::exchange(is_packing_scheduled_, true)) {
     post_task([this] {
@@ -26,15 +26,15 @@ void Coherence::start_request(Request& request) {
       inodes_.pack_idle_inodes();
     });
   }
-  end_previous_resizes(request);
+  coherence_.end_previous_resizes(request);
   if (request.kind == RequestKind::kWriteBack) {
-    find_punched_parts(request);
+    coherence_.find_punched_parts(request);
   } else if (request.is_truncation) {
-    record_announced_size(request);
+    coherence_.record_announced_size(request);
   }
 }
 
-void Coherence::hold_request(Request& request) {
+void RequestTracker::hold_request(Request& request) {
   if (std::exchange(request.is_held, true)) {
     return;
   }
@@ -45,41 +45,41 @@ void Coherence::hold_request(Request& request) {
   track_request(request);
 }
 
-void Coherence::track_request(Request& request) {
+void RequestTracker::track_request(Request& request) {
   if (request.file_id == 0 || std::exchange(request.is_tracked, true)) {
     return;
   }
   Activity& activity = activities_[request.file_id];
   activity.held_requests.push_back(request.shared_from_this());
   if (request.is_truncation) {
-    watch_truncation(activity.held_requests.back());
+    coherence_.watch_truncation(activity.held_requests.back());
   }
-  replace_blocked_job(request);
+  coherence_.replace_blocked_job(request);
 }
 
-void Coherence::finish_request(Request& request, std::errc code) {
-  record_restart(request);
-  if (request.kind == RequestKind::kMutation && !has_reply(request.thread_id)) {
+void RequestTracker::finish_request(Request& request, std::errc code) {
+  coherence_.record_restart(request);
+  if (request.kind == RequestKind::kMutation && !coherence_.has_reply(request.thread_id)) {
     if (request.is_truncation) {
-      record_failed_truncation(request);
+      coherence_.record_failed_truncation(request);
     } else {
       // A removed or renamed dentry stays valid until its thread runs.
-      record_reply(request, 0, 0);
+      coherence_.record_reply(request, 0, 0);
     }
   }
-  record_write_result(request, code);
+  coherence_.record_write_result(request, code);
   held_request_count_ -= request.is_held ? 1 : 0;
   held_own_request_count_ -= request.is_held_own_request ? 1 : 0;
-  forget_locked_files(request);
-  end_watcher_wait(request);
+  coherence_.forget_locked_files(request);
+  coherence_.end_watcher_wait(request);
   const bool was_tracked = std::exchange(request.is_tracked, false);
   if (was_tracked) {
     std::erase(activities_.at(request.file_id).held_requests, request.shared_from_this());
   }
-  finish_page_request(request, was_tracked);
+  coherence_.finish_page_request(request, was_tracked);
 }
 
-Result<SystemCall> Coherence::read_system_call(Request& request) {
+Result<SystemCall> RequestTracker::read_system_call(Request& request) {
   SystemCall call = kernel_.read_system_call(request.thread_id);
   if (call.kind == SystemCallKind::kRunning) {
     return poll_request(request);
@@ -87,7 +87,8 @@ Result<SystemCall> Coherence::read_system_call(Request& request) {
   return call;
 }
 
-Result<std::vector<std::string>> Coherence::read_paths(Request& request, const SystemCall& call) {
+Result<std::vector<std::string>> RequestTracker::read_paths(Request& request,
+                                                            const SystemCall& call) {
   if (request.paths || call.kind == SystemCallKind::kUnknown) {
     return request.paths.value_or(std::vector<std::string>());
   }
@@ -100,7 +101,7 @@ Result<std::vector<std::string>> Coherence::read_paths(Request& request, const S
 
 // Reads the system call of a thread that need not be waiting for `request`. It could be in execve,
 // which blocks /proc/PID/syscall while it waits for a FLUSH, so another thread reads that file.
-Result<SystemCall> Coherence::inspect_thread(Request& request, pid_t thread_id) {
+Result<SystemCall> RequestTracker::inspect_thread(Request& request, pid_t thread_id) {
   if (const std::optional<SystemCall>& call = request.inspected_calls[thread_id]) {
     return *call;
   }
@@ -118,25 +119,25 @@ Result<SystemCall> Coherence::inspect_thread(Request& request, pid_t thread_id) 
   return tl::unexpected(Error{kPostponed});
 }
 
-tl::unexpected<Error> Coherence::postpone_request(Request& request,
-                                                  std::vector<RequestPointer>& waiters) {
+tl::unexpected<Error> RequestTracker::postpone_request(Request& request,
+                                                       std::vector<RequestPointer>& waiters) {
   waiters.push_back(request.shared_from_this());
   hold_request(request);
   return tl::unexpected(Error{kPostponed});
 }
 
-tl::unexpected<Error> Coherence::poll_request(Request& request) {
+tl::unexpected<Error> RequestTracker::poll_request(Request& request) {
   schedule_poll();
   return postpone_request(request, polled_requests_);
 }
 
 // Holds `request` until the result runs.
-Task Coherence::make_resume_task(Request& request) {
+Task RequestTracker::make_resume_task(Request& request) {
   hold_request(request);
   return [this, held = request.shared_from_this()] { resume_request(held, {}); };
 }
 
-void Coherence::resume_requests(std::vector<RequestPointer>& waiters) {
+void RequestTracker::resume_requests(std::vector<RequestPointer>& waiters) {
   if (!waiters.empty()) {
     post_task([this, requests = std::exchange(waiters, {})] {
       for (const RequestPointer& request : requests) {
@@ -146,64 +147,66 @@ void Coherence::resume_requests(std::vector<RequestPointer>& waiters) {
   }
 }
 
-void Coherence::schedule_poll() {
+void RequestTracker::schedule_poll() {
   if (poll_timer_.is_pending()) {
     return;
   }
   poll_timer_.start_once(kPollInterval, [this, start_time = runtime_.get_time()] {
     poll_clock_ += std::min(runtime_.get_time() - start_time, kMaxCountedPollInterval);
-    review_space_releases();
+    coherence_.review_space_releases();
     resume_requests(polled_requests_);
-    review_drains();
-    review_invalidations();
+    coherence_.review_drains();
+    coherence_.review_invalidations();
   });
 }
 
 // Resumes the waiters, and erases the activity if nothing is left in progress.
-void Coherence::update_activity(InodeId inode_id) {
+void RequestTracker::update_activity(InodeId inode_id) {
   Activity& activity = activities_.at(inode_id);
   resume_requests(activity.waiters);
-  const Refresh& refresh = get_refresh(inode_id);
+  const Refresh& refresh = coherence_.get_refresh(inode_id);
   if (activity.held_requests.empty() && refresh.call_count == 0 && !refresh.is_raising_size &&
-      !has_page_job(inode_id) && !is_fenced(inode_id) && !has_erased_page(inode_id)) {
+      !coherence_.has_page_job(inode_id) && !coherence_.is_fenced(inode_id) &&
+      !coherence_.has_erased_page(inode_id)) {
     activities_.erase(inode_id);
-    forget_refresh(inode_id);
-    forget_misplaced_data(inode_id);
+    coherence_.forget_refresh(inode_id);
+    coherence_.forget_misplaced_data(inode_id);
   }
-  schedule_drain_review();
+  coherence_.schedule_drain_review();
 }
 
-bool Coherence::has_held_request(InodeId file_id,
-                                 const std::function<bool(const Request&)>& predicate) const {
+bool RequestTracker::has_held_request(InodeId file_id,
+                                      const std::function<bool(const Request&)>& predicate) const {
   return std::ranges::any_of(get_held_requests(file_id),
                              [&](const RequestPointer& request) { return predicate(*request); });
 }
 
-void Coherence::resume_request(const RequestPointer& request, std::errc code) {
+void RequestTracker::resume_request(const RequestPointer& request, std::errc code) {
   if (request->is_access_update) {
-    run_access_update(std::static_pointer_cast<AccessUpdate>(request));
+    coherence_.run_access_update(std::static_pointer_cast<AccessUpdate>(request));
   } else {
     resume_request_(request, code);
   }
 }
 
-void Coherence::resume_if_polled(const RequestPointer& request) {
+void RequestTracker::resume_if_polled(const RequestPointer& request) {
   if (std::erase(polled_requests_, request) != 0) {
     resume_request(request, {});
   }
 }
 
-tl::unexpected<Error> Coherence::wait_for_activity(Request& request, InodeId inode_id) {
+tl::unexpected<Error> RequestTracker::wait_for_activity(Request& request, InodeId inode_id) {
   return postpone_request(request, activities_.at(inode_id).waiters);
 }
 
-const std::vector<RequestPointer>& Coherence::get_held_requests(InodeId file_id) const {
+const std::vector<RequestPointer>& RequestTracker::get_held_requests(InodeId file_id) const {
   static const std::vector<RequestPointer> no_requests;
   const auto activity = activities_.find(file_id);
   return activity == activities_.end() ? no_requests : activity->second.held_requests;
 }
 
-const Request* Coherence::find_held_request(absl::FunctionRef<bool(Request&)> predicate) const {
+const Request* RequestTracker::find_held_request(
+    absl::FunctionRef<bool(Request&)> predicate) const {
   for (const auto& entry : activities_) {
     for (const RequestPointer& request : entry.second.held_requests) {
       if (predicate(*request)) {

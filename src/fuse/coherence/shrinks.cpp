@@ -34,9 +34,9 @@ void Coherence::poll_shrink(const std::shared_ptr<proto::Object>& file, TimePoin
   const Refresh& refresh = get_refresh(file->inode_id());
   if (refresh.shrunk_file == file) {
     if ((refresh.call_count != 0 || has_page_job(file->inode_id())) &&
-        runtime_.get_time() < (get_held_count() != 0 ? stall_time : deadline)) {
-      start_timer(kShrinkPollInterval,
-                  [=, this] { poll_shrink(file, stall_time, deadline, on_done); });
+        runtime_.get_time() < (requests_.get_held_count() != 0 ? stall_time : deadline)) {
+      context_.start_timer(kShrinkPollInterval,
+                           [=, this] { poll_shrink(file, stall_time, deadline, on_done); });
       return;
     }
     refreshes_.at(file->inode_id()).shrunk_file = nullptr;
@@ -51,7 +51,7 @@ std::optional<AttributeReply> Coherence::make_shrink_reply(const Request& reques
   const Refresh& refresh = get_refresh(inode_id);
   const KernelInode* inode = inodes_.find_inode(inode_id);
   if (refresh.shrunk_file == nullptr || inode == nullptr || refresh.call_count != 1 ||
-      !get_held_requests(inode_id).empty() ||
+      !requests_.get_held_requests(inode_id).empty() ||
       refresh.shrunk_file->status().size_bytes() != inode->reported.size_bytes ||
       operation.peek_attributes(inode_id)) {
     return std::nullopt;
@@ -82,7 +82,7 @@ Result<bool> Coherence::fill_beyond_shrink(Request& fill) {
     return false;
   }
   if (refresh.is_running) {
-    return poll_request(fill);
+    return requests_.poll_request(fill);
   }
   const bool is_last_page =
       fill.range.begin < size_bytes && fill.range.end - fill.range.begin <= options_.page_bytes;
@@ -93,7 +93,8 @@ Result<bool> Coherence::fill_beyond_shrink(Request& fill) {
     return make_error(std::errc::interrupted, "inode_id={} is shrinking", inode_id);
   }
   PROBE("fuse.fill_beyond_shrink");
-  post_task([this, inode_id, range = fill.range] { drop_pages(inode_id, range, nullptr); });
+  context_.post_task(
+      [this, inode_id, range = fill.range] { drop_pages(inode_id, range, nullptr); });
   return true;
 }
 

@@ -19,7 +19,7 @@ namespace epochfs::fuse {
 void Coherence::release_page_space(InodeId inode_id, const std::vector<ByteRange>& ranges,
                                    const std::function<void(const client::KeptPages&)>& on_done) {
   space_releases_.push_back({inode_id, ranges, on_done});
-  post_task([this] { review_space_releases(); });
+  context_.post_task([this] { review_space_releases(); });
 }
 
 void Coherence::review_space_releases() {
@@ -29,7 +29,7 @@ void Coherence::review_space_releases() {
     if (!advance_space_release(*release)) {
       ++running_count;
       ++release;
-      schedule_poll();
+      requests_.schedule_poll();
       continue;
     }
     const InodeId file_id = release->file_id;
@@ -47,7 +47,7 @@ bool Coherence::advance_space_release(SpaceRelease& release) {
   const InodeId file_id = release.file_id;
   // A polled truncation or write-back can depend on a fill, which can wait for this release.
   if (!has_reservation(file_id) ||
-      std::ranges::any_of(get_polled_requests(), [=](const RequestPointer& request) {
+      std::ranges::any_of(requests_.get_polled_requests(), [=](const RequestPointer& request) {
         return request->file_id == file_id && request->delays_write_back();
       })) {
     PROBE("fuse.space_release_cancelled");
@@ -85,8 +85,8 @@ bool Coherence::advance_space_release(SpaceRelease& release) {
     return false;
   }
   release.last_write_back_sequence =
-      std::min(release.last_write_back_sequence, get_last_sequence());
-  return !has_held_request(file_id, [&](const Request& request) {
+      std::min(release.last_write_back_sequence, requests_.get_last_sequence());
+  return !requests_.has_held_request(file_id, [&](const Request& request) {
     return request.kind == RequestKind::kWriteBack &&
            request.arrival_sequence <= release.last_write_back_sequence;
   });
@@ -106,7 +106,7 @@ Task Coherence::start_phase(SpaceRelease& release, SpaceRelease::Phase phase) {
 // data, and are reserved again before its reply. The last page of a WRITE may be dirty instead.
 bool Coherence::skip_locked_pages(SpaceRelease& release) {
   bool has_skipped = false;
-  for (const RequestPointer& request : get_held_requests(release.file_id)) {
+  for (const RequestPointer& request : requests_.get_held_requests(release.file_id)) {
     const bool is_fill = request->kind == RequestKind::kPageFill;
     if (!is_fill && request->kind != RequestKind::kCachedWrite) {
       continue;

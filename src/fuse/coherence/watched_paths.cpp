@@ -26,12 +26,12 @@ Result<void> Coherence::follow_missed_move(Request& request, const client::Inode
       kernel_.is_own_thread(request.thread_id)) {
     return {};
   }
-  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
   if (call.kind != SystemCallKind::kPathWalk) {
     return {};
   }
   request.has_followed_move = true;
-  post_task([this, directory_id, resume = make_resume_task(request)] {
+  context_.post_task([this, directory_id, resume = requests_.make_resume_task(request)] {
     update_access(directory_id, resume);
   });
   return tl::unexpected(Error{kPostponed});
@@ -50,7 +50,7 @@ Result<void> Coherence::update_path(AccessUpdate& update, client::Operation& ope
     }
     if (path && *path != update.last_path) {
       if (walk_count_ >= kMaxWalkCount) {
-        return postpone_request(update, walk_waiters_);
+        return requests_.postpone_request(update, walk_waiters_);
       }
       RETURN_IF_ERROR(displace_directory(update, operation, *path));
       PROBE("fuse.watched_directory_looked_up");
@@ -60,7 +60,7 @@ Result<void> Coherence::update_path(AccessUpdate& update, client::Operation& ope
   }
   if (update.restored_count < update.displaced_ids.size()) {
     const InodeId displaced_id = update.displaced_ids[update.restored_count++];
-    post_task([this, displaced_id, resume = make_resume_task(update)] {
+    context_.post_task([this, displaced_id, resume = requests_.make_resume_task(update)] {
       update_access(displaced_id, resume);
     });
     return tl::unexpected(Error{kPostponed});
@@ -110,20 +110,21 @@ Result<void> Coherence::displace_directory(AccessUpdate& update, client::Operati
 
 tl::unexpected<Error> Coherence::walk_path(AccessUpdate& update, std::string path,
                                            const Task& on_done) {
-  begin_own_call();
+  requests_.begin_own_call();
   ++walk_count_;
   update.walk_start_time = runtime_.get_time();
-  kernel_.look_up_path(std::move(path), [this, &update, on_done, resume = make_resume_task(update)](
-                                            InodeId found_id, const Task& close_path) {
-    end_own_call();
-    --walk_count_;
-    update.walk_start_time.reset();
-    update.is_path_current = found_id == update.inode_id;
-    close_path();
-    on_done();
-    resume_requests(walk_waiters_);
-    resume();
-  });
+  kernel_.look_up_path(std::move(path),
+                       [this, &update, on_done, resume = requests_.make_resume_task(update)](
+                           InodeId found_id, const Task& close_path) {
+                         requests_.end_own_call();
+                         --walk_count_;
+                         update.walk_start_time.reset();
+                         update.is_path_current = found_id == update.inode_id;
+                         close_path();
+                         on_done();
+                         requests_.resume_requests(walk_waiters_);
+                         resume();
+                       });
   return tl::unexpected(Error{kPostponed});
 }
 

@@ -49,7 +49,7 @@ std::vector<InodeId> Coherence::list_watched_inodes(const KeyRange& range) {
 }
 
 bool Coherence::apply_update(const proto::WatchUpdate& update, const Task& on_done) {
-  post_task([this, update, on_done] {
+  context_.post_task([this, update, on_done] {
     if (!needs_watch(update.inode_id())) {
       client_->stop_watch(update.inode_id());
       on_done();
@@ -78,7 +78,7 @@ void Coherence::update_unless_idle(InodeId inode_id, const Task& on_done) {
     return;
   }
   kernel_.release_inodes(std::move(subtree));
-  start_timer(kForgetDelay, [=, this] { update_access(inode_id, on_done); });
+  context_.start_timer(kForgetDelay, [=, this] { update_access(inode_id, on_done); });
 }
 
 void Coherence::update_access(InodeId inode_id, const Task& on_done) {
@@ -87,7 +87,7 @@ void Coherence::update_access(InodeId inode_id, const Task& on_done) {
   update->on_done = on_done;
   update->old_path_ids = inodes_.list_path_ids(inode_id);
   update->deadline = get_update_deadline();
-  start_request(*update);
+  requests_.start_request(*update);
   run_access_update(update);
   poll_access_update(update);
 }
@@ -97,7 +97,7 @@ void Coherence::run_access_update(const std::shared_ptr<AccessUpdate>& update) {
     const Result<void> result = advance_access_update(*update, operation);
     if (result ||
         (result.error().code != client::kWouldBlock && result.error().code != kPostponed)) {
-      finish_request(*update, {});
+      requests_.finish_request(*update, {});
       answer_access_update(*update);
     }
   });
@@ -130,15 +130,15 @@ void Coherence::poll_access_update(const std::shared_ptr<AccessUpdate>& update) 
   if (!update->on_done) {
     return;
   }
-  start_timer(kDeadlockPollInterval, [this, update] {
+  context_.start_timer(kDeadlockPollInterval, [this, update] {
     const TimePoint now = runtime_.get_time();
-    if (update->walk_start_time && has_held_own_request()) {
+    if (update->walk_start_time && requests_.has_held_own_request()) {
       update->walk_start_time = now;  // It may be waiting for a lease instead of a lock.
     }
     const bool may_deadlock = std::ranges::any_of(
         watcher_wait_locks_, [&](const auto& lock) { return may_need_lock(*update, lock.second); });
     const bool is_blocked =
-        update->walk_start_time && get_held_count() > walk_count_ &&
+        update->walk_start_time && requests_.get_held_count() > walk_count_ &&
         now >= *update->walk_start_time + (may_deadlock ? 2 * kDeadlockPollInterval : kWalkTimeout);
     if (update->on_done && (is_blocked || now >= update->deadline)) {
       PROBE("fuse.update_answered_early");
@@ -150,7 +150,7 @@ void Coherence::poll_access_update(const std::shared_ptr<AccessUpdate>& update) 
 
 void Coherence::answer_access_update(AccessUpdate& update) {
   if (update.on_done) {
-    post_task(std::exchange(update.on_done, nullptr));
+    context_.post_task(std::exchange(update.on_done, nullptr));
   }
 }
 
@@ -187,12 +187,12 @@ void Coherence::record_cancelled_change(const Request& request) {
     inode->are_permissions_confirmed = false;
     inode->may_have_old_group = true;
     inode->lost_access_mask |= request.lost_access_mask;
-    inode->access_sequence = get_last_sequence();
+    inode->access_sequence = requests_.get_last_sequence();
     invalidate_attributes(attributes_id);
   }
-  post_task([this, attributes_id, inode_ids = request.changed_ids,
-             file_id = attributes_id != 0 ? attributes_id : request.file_id,
-             has_watchers = request.has_watchers] {
+  context_.post_task([this, attributes_id, inode_ids = request.changed_ids,
+                      file_id = attributes_id != 0 ? attributes_id : request.file_id,
+                      has_watchers = request.has_watchers] {
     if (attributes_id != 0) {
       start_invalidation({make_key_range(attributes_id, kAccessPosition)}, [] {});
     }

@@ -37,7 +37,7 @@ Result<void> Coherence::find_write_range(Request& request, InodeId inode_id) {
   }
   const SystemCall call = kernel_.read_system_call(request.thread_id);
   if (call.kind == SystemCallKind::kRunning) {
-    start_timer(kSleepPollInterval, make_resume_task(request));
+    context_.start_timer(kSleepPollInterval, requests_.make_resume_task(request));
     return tl::unexpected(Error{kPostponed});
   }
   request.is_classified = true;
@@ -54,7 +54,7 @@ Result<void> Coherence::find_write_range(Request& request, InodeId inode_id) {
   }
   const auto range = std::make_shared<std::optional<ByteRange>>();
   kernel_.run_inspection([=] { *range = read_range(); },
-                         [&request, range, resume = make_resume_task(request)] {
+                         [&request, range, resume = requests_.make_resume_task(request)] {
                            request.write_range = *range;
                            resume();
                          });
@@ -119,7 +119,7 @@ Result<void> Coherence::reserve_next_part(Request& write, client::Operation& ope
 // copy, and the overdraft covers later stores to them, because one file at a time has such pages.
 Result<void> Coherence::admit_unreserved_write(Request& request, InodeId inode_id) {
   if (unreserved_write_.first != 0 && unreserved_write_.first != inode_id) {
-    return poll_request(request);
+    return requests_.poll_request(request);
   }
   if (!std::exchange(request.has_dropped_pages, true)) {
     if (request.kind == RequestKind::kCachedWrite) {
@@ -127,7 +127,7 @@ Result<void> Coherence::admit_unreserved_write(Request& request, InodeId inode_i
       request.is_loading = true;
       drop_unlocked_pages(request);
     } else {
-      drop_pages(inode_id, kAllPages, make_resume_task(request));
+      drop_pages(inode_id, kAllPages, requests_.make_resume_task(request));
     }
     return tl::unexpected(Error{kPostponed});
   }
@@ -171,7 +171,7 @@ void Coherence::record_write_back(const Request& write_back, std::string_view da
     return;
   }
   add_range(written_back_ranges_, range);
-  for (const RequestPointer& write : get_held_requests(write_back.file_id)) {
+  for (const RequestPointer& write : requests_.get_held_requests(write_back.file_id)) {
     if (write->kind != RequestKind::kCachedWrite || may_have_refilled_page(*write)) {
       continue;
     }
@@ -211,7 +211,7 @@ bool Coherence::retry_refused_write(Request& write, const ByteRange& range) {
     write.short_write_bytes = end_offset - range.begin;
   }
   write.is_loading = true;
-  post_task(make_resume_task(write));
+  context_.post_task(requests_.make_resume_task(write));
   return true;
 }
 

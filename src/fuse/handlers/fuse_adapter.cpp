@@ -62,7 +62,7 @@ FuseRequestPointer FuseAdapter::make_request(fuse_req_t handle, FuseRequest::Bod
       handle, Caller(context.uid, context.gid, context.pid), std::move(body));
   static_cast<RequestArguments&>(*request) = arguments;
   request->addressed_inode_id = channel_.get_dispatched_inode_id();
-  coherence_.start_request(*request);
+  coherence_.get_requests().start_request(*request);
   return request;
 }
 

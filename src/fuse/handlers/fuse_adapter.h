@@ -100,7 +100,7 @@ class FuseAdapter {
   [[nodiscard]] bool may_have_changed_file(uint64_t file_handle) const;
 
  private:
-  uint64_t revoke_directory(InodeId directory_id);  // See Coherence::RevokeCallback.
+  uint64_t revoke_directory(InodeId directory_id);  // See RevokeCallback.
   Runtime& runtime_;
   SaveReplier save_replier_;
   const FuseChannel& channel_;

@@ -79,8 +79,9 @@ Result<void> check_restarted_walk(const FuseRequest& request,
 // The kernel restarts a call only once, so a later closing is judged by the walk of that restart.
 Result<void> restart_walk(FuseRequest& request, const std::vector<ClosedAncestor>& ancestors) {
   Coherence& coherence = get_coherence(request);
-  ASSIGN_OR_RETURN(const SystemCall call, coherence.read_system_call(request));
-  ASSIGN_OR_RETURN(const std::vector<std::string> paths, coherence.read_paths(request, call));
+  ASSIGN_OR_RETURN(const SystemCall call, coherence.get_requests().read_system_call(request));
+  ASSIGN_OR_RETURN(const std::vector<std::string> paths,
+                   coherence.get_requests().read_paths(request, call));
   std::optional<RecalledAncestors::Restart>& restart =
       get_recalled_ancestors(request).add_walk(get_caller_id(request)).restart;
   const InodeId cause_id = restart ? restart->closed_id : 0;
@@ -131,14 +132,15 @@ Result<bool> is_restartable(FuseRequest& request, const std::vector<PassedAncest
     return true;  // ftruncate names its file handle.
   }
   Coherence& coherence = get_coherence(request);
-  ASSIGN_OR_RETURN(const SystemCall call, coherence.read_system_call(request));
+  ASSIGN_OR_RETURN(const SystemCall call, coherence.get_requests().read_system_call(request));
   if (call.kind == SystemCallKind::kUnknown) {
     // A security module forbids the trace. The call may have no path, so only a race fails it.
     return std::ranges::any_of(ancestors,
                                std::bind_front(has_waited_during_recall, std::cref(request)));
   }
   if (call.is_stat) {  // An fstat can have the number of a stat.
-    ASSIGN_OR_RETURN(const std::vector<std::string> paths, coherence.read_paths(request, call));
+    ASSIGN_OR_RETURN(const std::vector<std::string> paths,
+                     coherence.get_requests().read_paths(request, call));
     return !paths.empty() && !paths.front().empty();
   }
   constexpr auto kAttributeReadNumbers =
@@ -211,8 +213,9 @@ Result<void> recheck_creation_path(FuseRequest& request, client::Operation& oper
     return {};
   }
   Coherence& coherence = get_coherence(request);
-  ASSIGN_OR_RETURN(const SystemCall call, coherence.read_system_call(request));
-  ASSIGN_OR_RETURN(const std::vector<std::string> paths, coherence.read_paths(request, call));
+  ASSIGN_OR_RETURN(const SystemCall call, coherence.get_requests().read_system_call(request));
+  ASSIGN_OR_RETURN(const std::vector<std::string> paths,
+                   coherence.get_requests().read_paths(request, call));
   Names names = paths.empty() ? Names() : split_path(paths.back());
   if (names.empty()) {
     return make_closed_error(std::errc{ESTALE}, closed_ancestors.front());
@@ -247,7 +250,7 @@ bool has_unchecked_path(const FuseRequest& request, InodeId directory_id) {
 Result<void> recheck_object_path(FuseRequest& request, client::Operation& operation,
                                  InodeId inode_id) {
   const std::vector<PassedAncestor> ancestors = find_object_ancestors(request, inode_id);
-  if (ancestors.empty() || get_coherence(request).is_own_request(request)) {
+  if (ancestors.empty() || get_coherence(request).get_requests().is_own_request(request)) {
     return {};
   }
   if (!request.caller.may_search_all_directories()) {
@@ -275,7 +278,8 @@ Result<void> recheck_lookup_path(FuseRequest& request, client::Operation& operat
   ASSIGN_OR_RETURN(const std::vector<ClosedAncestor> closed_ancestors,
                    find_closed_ancestors(request, operation, ancestors));
   if (!closed_ancestors.empty()) {
-    ASSIGN_OR_RETURN(const SystemCall call, get_coherence(request).read_system_call(request));
+    ASSIGN_OR_RETURN(const SystemCall call,
+                     get_coherence(request).get_requests().read_system_call(request));
     if (call.may_create_entry) {
       Result<void> result = recheck_creation_path(request, operation, parent_id);
       return !result && result.error().code == std::errc{ESTALE} ? Result<void>() : result;

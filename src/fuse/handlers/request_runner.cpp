@@ -48,7 +48,7 @@ void RequestRunner::hold_request(const FuseRequestPointer& request) {
   if (!held_requests_.emplace(request->arrival_sequence, request).second) {
     return;
   }
-  coherence_.hold_request(*request);
+  coherence_.get_requests().hold_request(*request);
   request->data_copy = request->data;
   request->data = request->data_copy;
   fuse_req_interrupt_func(request->handle, handle_interrupt, this);
@@ -123,7 +123,7 @@ void RequestRunner::run_attempt(const FuseRequestPointer& request, client::Opera
 
 void RequestRunner::finish_request(const FuseRequestPointer& request, std::errc code) {
   request->handle = nullptr;
-  coherence_.finish_request(*request, code);
+  coherence_.get_requests().finish_request(*request, code);
   if (request->on_finished) {
     std::exchange(request->on_finished, nullptr)();
   }

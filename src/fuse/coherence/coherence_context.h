@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "base/lifetime.h"
+#include "client/client.h"
+#include "fuse/coherence/inode_table.h"
+#include "fuse/coherence/kernel.h"
+#include "fuse/coherence/request.h"
+
+namespace epochfs::fuse {
+
+class RequestTracker;
+class Coherence;
+
+struct CoherenceOptions {
+  uint64_t max_name_count = UINT64_MAX;  // See InodeTable.
+  uint64_t page_bytes = 4 * kKiB;
+  bool has_open_requests = true;  // See MountOptions.
+  // Whether the connection is aborted while the kernel still has the file system. Does not block.
+  std::function<bool()> is_aborted_in_use = [] { return false; };
+};
+
+// The private base of each component of Coherence, which owns or borrows all that this refers to.
+// The constructor of a component must not use another component.
+struct CoherenceContext {
+  // Neither runs `task` after the destruction of Coherence.
+  void post_task(Task task);
+  void start_timer(Duration delay, Task task);
+
+  Runtime& runtime_;
+  Kernel& kernel_;
+  const CoherenceOptions& options_;
+  client::Client* const& client_;
+  const InodeId& root_id_;
+  InodeTable& inodes_;
+  const Lifetime& lifetime_;
+  RequestTracker& requests_;
+  Coherence& coherence_;
+};
+
+}  // namespace epochfs::fuse
