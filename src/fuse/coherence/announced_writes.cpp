@@ -207,11 +207,13 @@ Result<void> Coherence::exclude_readers(Request& request, InodeId inode_id) {
   }
   PROBE("fuse.append_excludes_readers");
   ++request.page_drop_count;
-  invalidate_attributes(inode_id);
+  replies_.invalidate_attributes(inode_id);
   const absl::btree_set<pid_t>& thread_ids = append_states_[inode_id].reading_thread_ids;
-  invalidate_inodes({}, {thread_ids.begin(), thread_ids.end()},
-                    [this, inode_id, resume = requests_.make_resume_task(request)](
-                        const std::vector<InodeId>&) { drop_pages(inode_id, kAllPages, resume); });
+  replies_.invalidate_inodes(
+      {}, {thread_ids.begin(), thread_ids.end()},
+      [this, inode_id, resume = requests_.make_resume_task(request)](const std::vector<InodeId>&) {
+        drop_pages(inode_id, kAllPages, resume);
+      });
   return tl::unexpected(Error{kPostponed});
 }
 
@@ -227,7 +229,7 @@ void Coherence::refuse_announced_write(const Request& request, InodeId inode_id,
   AppendState& state = append_states_[inode_id];
   state.refused_thread_id = request.thread_id;
   state.refusal_code = code;
-  record_reply(request, 0, inode_id);
+  replies_.record_reply(request, 0, inode_id);
 }
 
 std::errc Coherence::take_refusal(InodeId inode_id, pid_t thread_id) {
@@ -262,7 +264,7 @@ void Coherence::record_announcement(const Request& request, InodeId inode_id, ui
     fills->second.precede_write |= fills->second.thread_id == request.thread_id;
   }
   if (request.is_held) {
-    record_reply(request, 0, inode_id);
+    replies_.record_reply(request, 0, inode_id);
   }
   std::ignore = begin_lease_timeout();
 }

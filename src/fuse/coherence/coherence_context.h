@@ -12,6 +12,7 @@
 namespace epochfs::fuse {
 
 class RequestTracker;
+class ReplyTracker;
 class Coherence;
 
 struct CoherenceOptions {
@@ -37,6 +38,7 @@ struct CoherenceContext {
   InodeTable& inodes_;
   const Lifetime& lifetime_;
   RequestTracker& requests_;
+  ReplyTracker& replies_;
   Coherence& coherence_;
 };
 

@@ -26,7 +26,7 @@ Result<std::optional<uint64_t>> Coherence::follow_local_extension(Request& reque
       return std::nullopt;
     }
     // Another wait would let a series of extensions starve the request.
-    invalidate_attributes(inode_id);
+    replies_.invalidate_attributes(inode_id);
     return request.awaited_size_bytes;
   }
   request.awaited_size_bytes = size_bytes;
@@ -37,9 +37,9 @@ Result<std::optional<uint64_t>> Coherence::follow_local_extension(Request& reque
   }
   // After raise_size, a truncation would find its size unchanged and keep the last page.
   if (resize.kind == RequestKind::kMutation) {
-    if (has_truncation_reply(resize.thread_id)) {
+    if (replies_.has_truncation_reply(resize.thread_id)) {
       request.has_awaited_size = true;
-      RETURN_IF_ERROR(follow_threads(request, {resize.thread_id}));
+      RETURN_IF_ERROR(replies_.follow_threads(request, {resize.thread_id}));
     }
     return std::nullopt;
   }

@@ -96,7 +96,7 @@ Result<std::optional<EntryReply>> Coherence::keep_mounts(Request& request,
   add_moved_entry(directory_id, name, call);
   moved_entries_.at({directory_id, call.thread_id}).must_restart = true;
   record_lookup(*view);
-  invalidate_attributes(directory_id);
+  replies_.invalidate_attributes(directory_id);
   return EntryReply{.child = *view};
 }
 

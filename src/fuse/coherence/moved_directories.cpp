@@ -241,7 +241,7 @@ void Coherence::repeat_lookups(InodeId parent_id, const SystemCall& call) {
 }
 
 void Coherence::raise_move_fence(InodeId directory_id) {
-  invalidate_attributes(directory_id);
+  replies_.invalidate_attributes(directory_id);
   raise_fence(directory_id);
   requests_.begin_own_call();
 }

@@ -52,7 +52,8 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
     return make_error(std::errc{ELOOP}, "name={:?} is the root of the mount", name);
   }
   if (child) {
-    RETURN_IF_ERROR(follow_threads(request, find_unlinking_threads(request, child->inode_id)));
+    RETURN_IF_ERROR(replies_.follow_threads(
+        request, replies_.find_unlinking_threads(request, child->inode_id)));
   }
   if (readable_placeholders_.contains(parent_id)) {
     return child ? make_placeholder(*child, /*is_readable=*/true) : EntryReply();
@@ -122,7 +123,7 @@ Result<EntryReply> Coherence::look_up_inode(Request& request, client::Operation&
   }
   RETURN_IF_ERROR(confirm_size(request, operation, inode_id));
   const bool drops_pages = would_drop_pages(record_lookup(view), view);
-  record_reply(request, 0, inode_id, drops_pages);
+  replies_.record_reply(request, 0, inode_id, drops_pages);
   return EntryReply{.child = view,
                     .attribute_timeout = choose_attribute_timeout(request, view, Duration::zero())};
 }
@@ -142,7 +143,7 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
     // the thread. It cannot if the thread may first sleep on a page of the file.
     has_changed = inode.lookup_count != 1 && would_drop_pages(inode, *child);
     // This reply may overtake an earlier one, and then applies its change.
-    const bool may_apply_change = has_changed || has_page_dropping_reply(child->inode_id);
+    const bool may_apply_change = has_changed || replies_.has_page_dropping_reply(child->inode_id);
     const bool may_drop_pages =
         inode.open_count != 0 ||
         (may_apply_change && (may_be_open(inode) || may_have_pages(child->inode_id)));
@@ -151,12 +152,12 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
     }
     if (is_cached && inode.lookup_count != 1 && !inode.is_directory && may_apply_change) {
       // Further such lookups must not keep an open waiting.
-      is_cached = record_revalidation(child->inode_id);
+      is_cached = replies_.record_revalidation(child->inode_id);
     }
     reply.attribute_timeout = choose_attribute_timeout(request, *child, lease_timeout);
   }
   if (request.kind != RequestKind::kListing) {
-    record_reply(request, parent_id, child ? child->inode_id : 0, has_changed);
+    replies_.record_reply(request, parent_id, child ? child->inode_id : 0, has_changed);
   }
   if (request.kind == RequestKind::kMutation) {
     record_implicit_change(request, parent_id);
@@ -177,7 +178,7 @@ std::optional<EntryReply> Coherence::make_listed_entry(const Request& request,
                                                        const client::EntryView& entry) {
   const std::optional<client::InodeView> child = operation.peek_attributes(entry.child_id);
   if (!child || operation.has_listed_snapshot() || entry.child_id == root_id_ ||
-      !find_unlinking_threads(request, entry.child_id).empty() ||
+      !replies_.find_unlinking_threads(request, entry.child_id).empty() ||
       inodes_.has_other_parent(entry.child_id, directory_id) || would_resize(*child) ||
       may_lack_links(*child)) {
     return std::nullopt;
@@ -189,7 +190,7 @@ void Coherence::record_removal(const Request& request, InodeId parent_id, std::s
   record_implicit_change(request, parent_id);
   record_replaced_dentry(parent_id, name);
   const InodeId child_id = inodes_.remove_name(parent_id, name);
-  record_unlink(request.thread_id, child_id);
+  replies_.record_unlink(request.thread_id, child_id);
   record_link_change(child_id);
   invalidate_misapplied_inodes(request);
 }
@@ -202,7 +203,7 @@ void Coherence::record_rename(const Request& request, InodeId source_parent_id,
   const auto [source_id, target_id] =
       inodes_.move_name(source_parent_id, source_name, target_parent_id, target_name, is_exchange);
   if (target_id != 0 && !is_exchange) {
-    record_unlink(request.thread_id, target_id);
+    replies_.record_unlink(request.thread_id, target_id);
   }
   record_implicit_change(request, source_parent_id);
   record_implicit_change(request, target_parent_id);
@@ -291,7 +292,7 @@ void Coherence::fence_directory(InodeId directory_id, std::vector<std::string> n
   if (all_names[directory_id].empty()) {
     return;
   }
-  invalidate_attributes(directory_id);
+  replies_.invalidate_attributes(directory_id);
   raise_fence(directory_id);
   ++fences_.at(directory_id).untimed_fence_count;
   const Task on_expired = [this, directory_id,
@@ -301,19 +302,20 @@ void Coherence::fence_directory(InodeId directory_id, std::vector<std::string> n
     lower_fence(directory_id);
   };
   // The kernel starts the timeout of a name only when its thread runs.
-  invalidate_inodes({}, find_threads({range}),
-                    [this, directory_id, on_expired,
-                     names = std::move(all_names[directory_id])](const std::vector<InodeId>&) {
-                      --fences_.at(directory_id).untimed_fence_count;
-                      start_fence_timeout(fences_.at(directory_id));
-                      kernel_.expire_names(directory_id, names, on_expired);
-                    });
+  replies_.invalidate_inodes(
+      {}, replies_.find_threads({range}),
+      [this, directory_id, on_expired,
+       names = std::move(all_names[directory_id])](const std::vector<InodeId>&) {
+        --fences_.at(directory_id).untimed_fence_count;
+        start_fence_timeout(fences_.at(directory_id));
+        kernel_.expire_names(directory_id, names, on_expired);
+      });
 }
 
 // may_linkat uses the kernel's mode even while it is invalid, so the next path walk must update it.
 // No name is stale, so a walk waits at the fence for at most kFenceMargin.
 void Coherence::record_cleared_mode_bits(InodeId inode_id) {
-  invalidate_attributes(inode_id);
+  replies_.invalidate_attributes(inode_id);
   NamesByDirectory names;
   if (inodes_.find_inode(inode_id) != nullptr) {
     inodes_.expire_names_of_inode(inode_id, /*includes_expired=*/false, names);
@@ -323,7 +325,7 @@ void Coherence::record_cleared_mode_bits(InodeId inode_id) {
     for (const std::string& name : entry.second) {
       inodes_.record_name(parent_id, name, inode_id, /*is_valid=*/true);  // For the next recall.
     }
-    invalidate_attributes(parent_id);
+    replies_.invalidate_attributes(parent_id);
     requests_.begin_activity(parent_id);
     Fences& fences = fences_[parent_id];
     fences.fence_end_time =

@@ -81,7 +81,7 @@ tl::unexpected<Error> Coherence::restart_entry_change(Request& request,
 void Coherence::invalidate_misapplied_inodes(const Request& request) {
   for (const InodeId inode_id : request.misapplied_inode_ids) {
     if (inodes_.find_inode(inode_id) != nullptr) {
-      invalidate_attributes(inode_id);
+      replies_.invalidate_attributes(inode_id);
       context_.post_task([this, inode_id] {
         start_invalidation({make_key_range(inode_id, kAccessPosition)}, [] {});
       });

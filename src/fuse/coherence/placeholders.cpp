@@ -158,7 +158,7 @@ void Coherence::fence_placeholders(Request& request) {
 // The kernel may have moved a placeholder instead, and updated its link count and change time.
 void Coherence::record_link_change(InodeId inode_id) {
   if (substituted_ids_.contains(inode_id)) {
-    invalidate_attributes(inode_id);
+    replies_.invalidate_attributes(inode_id);
     inodes_.mark_parent_unknown(inode_id);
   }
 }

@@ -17,8 +17,8 @@ constexpr size_t kMaxReplyCount = 256;
 
 // The kernel caches a reply only once the requesting thread runs again, which may be after an
 // invalidation that was sent later.
-void Coherence::record_reply(const Request& request, InodeId parent_id, InodeId child_id,
-                             bool drops_pages) {
+void ReplyTracker::record_reply(const Request& request, InodeId parent_id, InodeId child_id,
+                                bool drops_pages) {
   if (request.thread_id == 0) {
     return;
   }
@@ -32,15 +32,15 @@ void Coherence::record_reply(const Request& request, InodeId parent_id, InodeId 
       request.kind == RequestKind::kListing || (parent_id == 0 && child_id == 0),
       drops_pages};
   if (last_replies_.size() > kMaxReplyCount && !std::exchange(is_trimming_replies_, true)) {
-    context_.post_task([this] {
+    post_task([this] {
       invalidate_inodes({}, find_threads({kAllKeys}),
                         [this](const std::vector<InodeId>&) { is_trimming_replies_ = false; });
     });
   }
 }
 
-std::vector<pid_t> Coherence::find_threads(const std::vector<KeyRange>& ranges,
-                                           bool is_held_only) const {
+std::vector<pid_t> ReplyTracker::find_threads(const std::vector<KeyRange>& ranges,
+                                              bool is_held_only) const {
   std::vector<pid_t> thread_ids;
   for (const auto& entry : last_replies_) {
     const Reply& reply = entry.second;
@@ -58,8 +58,8 @@ std::vector<pid_t> Coherence::find_threads(const std::vector<KeyRange>& ranges,
 }
 
 // Postpones `request` until the threads have applied their replies, and then runs `on_done` first.
-Result<void> Coherence::follow_threads(Request& request, std::vector<pid_t> thread_ids,
-                                       const Task& on_done) {
+Result<void> ReplyTracker::follow_threads(Request& request, std::vector<pid_t> thread_ids,
+                                          const Task& on_done) {
   if (thread_ids.empty()) {
     return {};
   }
@@ -73,8 +73,8 @@ Result<void> Coherence::follow_threads(Request& request, std::vector<pid_t> thre
 }
 
 // Must not be called from an attempt that replies to one of `thread_ids`.
-void Coherence::invalidate_inodes(std::vector<InodeId> inode_ids, std::vector<pid_t> thread_ids,
-                                  Kernel::InodeListCallback on_done) {
+void ReplyTracker::invalidate_inodes(std::vector<InodeId> inode_ids, std::vector<pid_t> thread_ids,
+                                     Kernel::InodeListCallback on_done) {
   for (const InodeId inode_id : inode_ids) {
     record_notification(inode_id);
   }
@@ -87,7 +87,7 @@ void Coherence::invalidate_inodes(std::vector<InodeId> inode_ids, std::vector<pi
       if (const auto reply = last_replies_.find(thread_id);
           reply != last_replies_.end() && reply->second.sequence <= sequence) {
         forget_reply(thread_id);
-        end_applied_setattr(thread_id);
+        coherence_.end_applied_setattr(thread_id);
       }
     }
     on_done(std::move(missing_ids));
@@ -95,7 +95,7 @@ void Coherence::invalidate_inodes(std::vector<InodeId> inode_ids, std::vector<pi
   kernel_.invalidate_inodes(std::move(inode_ids), std::move(thread_ids), std::move(on_invalidated));
 }
 
-void Coherence::record_notification(InodeId inode_id) {
+void ReplyTracker::record_notification(InodeId inode_id) {
   if (KernelInode* inode = inodes_.find_inode(inode_id)) {
     ++inode->notification_count;
     // The kernel may now ignore the reply that confirm_attributes has relied on.
@@ -104,14 +104,14 @@ void Coherence::record_notification(InodeId inode_id) {
   }
 }
 
-void Coherence::invalidate_attributes(InodeId inode_id) {
+void ReplyTracker::invalidate_attributes(InodeId inode_id) {
   record_notification(inode_id);
   kernel_.invalidate_inode(inode_id);
 }
 
 // Such a thread decrements the kernel's link count when it runs, even if a later reply has set it.
-std::vector<pid_t> Coherence::find_unlinking_threads(const Request& request,
-                                                     InodeId inode_id) const {
+std::vector<pid_t> ReplyTracker::find_unlinking_threads(const Request& request,
+                                                        InodeId inode_id) const {
   std::vector<pid_t> thread_ids;
   for (const auto& [thread_id, unlinked_id] : unlinked_ids_) {
     if (unlinked_id == inode_id && thread_id != request.thread_id &&
@@ -125,7 +125,7 @@ std::vector<pid_t> Coherence::find_unlinking_threads(const Request& request,
 // A thread that revalidates the name of a changed file drops its pages, and only then starts the
 // name's timeout. If it could sleep on a page that a new handle has locked, that timeout would
 // follow the expiry by a recall.
-Result<void> Coherence::follow_revalidations(Request& open, InodeId inode_id) {
+Result<void> ReplyTracker::follow_revalidations(Request& open, InodeId inode_id) {
   const auto file = revalidated_files_.find(inode_id);
   if (file == revalidated_files_.end()) {
     return {};
@@ -151,7 +151,7 @@ Result<void> Coherence::follow_revalidations(Request& open, InodeId inode_id) {
 }
 
 // If the inode were changed and evicted first, these threads would instantiate it unchanged.
-std::vector<pid_t> Coherence::find_lookup_threads(InodeId inode_id) const {
+std::vector<pid_t> ReplyTracker::find_lookup_threads(InodeId inode_id) const {
   std::vector<pid_t> thread_ids;
   for (const auto& [thread_id, reply] : last_replies_) {
     if (reply.parent_id != 0 && (reply.child_id == inode_id || reply.affects_all)) {
@@ -162,8 +162,8 @@ std::vector<pid_t> Coherence::find_lookup_threads(InodeId inode_id) const {
   return thread_ids;
 }
 
-Result<void> Coherence::follow_lookups(Request& request, const client::Operation& operation,
-                                       InodeId inode_id) {
+Result<void> ReplyTracker::follow_lookups(Request& request, const client::Operation& operation,
+                                          InodeId inode_id) {
   if (request.follows_lookups || operation.get_pending_mutation() != nullptr) {
     return {};
   }
@@ -176,8 +176,8 @@ Result<void> Coherence::follow_lookups(Request& request, const client::Operation
   return follow_threads(request, std::move(thread_ids));
 }
 
-Result<void> Coherence::prepare_removal(Request& request, client::Operation& operation,
-                                        InodeId parent_id, std::string_view name) {
+Result<void> ReplyTracker::prepare_removal(Request& request, client::Operation& operation,
+                                           InodeId parent_id, std::string_view name) {
   const InodeId child_id = inodes_.get_dentry_child(parent_id, name);
   const std::optional<client::InodeView> child =
       child_id == 0 ? std::nullopt : operation.peek_attributes(child_id);
@@ -186,7 +186,7 @@ Result<void> Coherence::prepare_removal(Request& request, client::Operation& ope
              : Result<void>();
 }
 
-void Coherence::run_after_lookups(InodeId inode_id, const Task& task) {
+void ReplyTracker::run_after_lookups(InodeId inode_id, const Task& task) {
   const KernelInode* inode = inodes_.find_inode(inode_id);
   std::vector<pid_t> thread_ids;
   if (inode != nullptr && inode->open_count == 0 && inode->change_count != 0) {
@@ -201,7 +201,7 @@ void Coherence::run_after_lookups(InodeId inode_id, const Task& task) {
 
 // Until a thread has applied the reply to its truncation, the kernel keeps the previous size and
 // pads a short fill with zeros up to it.
-Result<void> Coherence::follow_truncations(Request& fill) {
+Result<void> ReplyTracker::follow_truncations(Request& fill) {
   const InodeId inode_id = fill.file_id;
   if (requests_.has_held_request(
           inode_id, [](const Request& other) { return other.is_truncation && other.is_written; })) {
@@ -220,8 +220,8 @@ Result<void> Coherence::follow_truncations(Request& fill) {
 
 // Runs `on_stalled` if the file does not change and `is_progressing` stays false while every
 // runnable thread runs.
-void Coherence::probe_stall(InodeId inode_id, const std::function<bool()>& is_progressing,
-                            const Task& on_stalled) {
+void ReplyTracker::probe_stall(InodeId inode_id, const std::function<bool()>& is_progressing,
+                               const Task& on_stalled) {
   const auto get_idle_change_count = [=, this]() -> std::optional<uint64_t> {
     const KernelInode* inode = inodes_.find_inode(inode_id);
     return inode == nullptr || is_progressing() ? std::nullopt : std::optional(inode->change_count);
@@ -238,7 +238,7 @@ void Coherence::probe_stall(InodeId inode_id, const std::function<bool()>& is_pr
 
 // Also waits until their requests have arrived. The second pass covers the threads that the first
 // has woken.
-void Coherence::run_after_all_threads(InodeId inode_id, Task task) {
+void ReplyTracker::run_after_all_threads(InodeId inode_id, Task task) {
   const auto run_pass = [this, inode_id](Task on_done) {
     thread_scan_tasks_[inode_id].push_back(std::move(on_done));
     start_thread_scan();
@@ -247,7 +247,7 @@ void Coherence::run_after_all_threads(InodeId inode_id, Task task) {
 }
 
 // A scan occupies a thread of the daemon, so one runs at a time and serves all earlier tasks.
-void Coherence::start_thread_scan() {
+void ReplyTracker::start_thread_scan() {
   if (thread_scan_tasks_.empty() || std::exchange(is_scanning_threads_, true)) {
     return;
   }
@@ -267,7 +267,7 @@ void Coherence::start_thread_scan() {
 }
 
 // Until its thread has applied the reply, a created name stays absent and a removed one present.
-bool Coherence::wait_for_mutations(const std::vector<KeyRange>& ranges, const Task& on_done) {
+bool ReplyTracker::wait_for_mutations(const std::vector<KeyRange>& ranges, const Task& on_done) {
   std::vector<pid_t> thread_ids = find_threads(ranges);
   std::erase_if(thread_ids, [this](pid_t id) { return !last_replies_.at(id).is_mutation; });
   if (thread_ids.empty()) {
@@ -278,16 +278,16 @@ bool Coherence::wait_for_mutations(const std::vector<KeyRange>& ranges, const Ta
   return true;
 }
 
-void Coherence::forget_reply(pid_t thread_id) {
+void ReplyTracker::forget_reply(pid_t thread_id) {
   last_replies_.erase(thread_id);
   unlinked_ids_.erase(thread_id);
 }
 
-bool Coherence::has_truncation_reply(pid_t thread_id) const {
+bool ReplyTracker::has_truncation_reply(pid_t thread_id) const {
   return has_reply(thread_id) && last_replies_.at(thread_id).is_truncation;
 }
 
-bool Coherence::has_page_dropping_reply(InodeId inode_id) const {
+bool ReplyTracker::has_page_dropping_reply(InodeId inode_id) const {
   return std::ranges::any_of(last_replies_, [&](const auto& entry) {
     return entry.second.drops_pages && entry.second.child_id == inode_id;
   });

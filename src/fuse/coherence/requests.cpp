@@ -18,7 +18,7 @@ constexpr Duration kMaxCountedPollInterval = 10 * kPollInterval;
 
 void RequestTracker::start_request(Request& request) {
   request.arrival_sequence = ++last_sequence_;
-  coherence_.forget_reply(request.thread_id);  // The thread has applied its previous reply.
+  replies_.forget_reply(request.thread_id);  // The thread has applied its previous reply.
   // It runs as its own task, because the caller may hold a pointer to a KernelInode.
   if (inodes_.is_packing_due() && !std::exchange(is_packing_scheduled_, true)) {
     post_task([this] {
@@ -59,12 +59,12 @@ void RequestTracker::track_request(Request& request) {
 
 void RequestTracker::finish_request(Request& request, std::errc code) {
   coherence_.record_restart(request);
-  if (request.kind == RequestKind::kMutation && !coherence_.has_reply(request.thread_id)) {
+  if (request.kind == RequestKind::kMutation && !replies_.has_reply(request.thread_id)) {
     if (request.is_truncation) {
       coherence_.record_failed_truncation(request);
     } else {
       // A removed or renamed dentry stays valid until its thread runs.
-      coherence_.record_reply(request, 0, 0);
+      replies_.record_reply(request, 0, 0);
     }
   }
   coherence_.record_write_result(request, code);

@@ -56,13 +56,14 @@ bool Coherence::advance_space_release(SpaceRelease& release) {
   }
   if (release.phase <= Phase::kPages &&
       (skip_locked_pages(release) || release.phase == Phase::kQueued)) {
-    record_notification(file_id);
-    kernel_.invalidate_pages(file_id, release.ranges, /*may_be_dirty=*/false,
-                             find_threads({make_object_range(file_id)}, /*is_held_only=*/true),
-                             [this, file_id, on_done = start_phase(release, Phase::kPages)] {
-                               record_notification(file_id);
-                               on_done();
-                             });
+    replies_.record_notification(file_id);
+    kernel_.invalidate_pages(
+        file_id, release.ranges, /*may_be_dirty=*/false,
+        replies_.find_threads({make_object_range(file_id)}, /*is_held_only=*/true),
+        [this, file_id, on_done = start_phase(release, Phase::kPages)] {
+          replies_.record_notification(file_id);
+          on_done();
+        });
   }
   if (release.phase == Phase::kPages && *release.is_phase_complete) {
     watch_locked_resize(file_id);

@@ -171,7 +171,7 @@ void Coherence::start_watcher_wait(Request& request, const NamesByDirectory& cha
   }
   for (const InodeId inode_id : request.changed_ids) {
     watcher_wait_locks_.emplace(request.arrival_sequence, inode_id);
-    invalidate_attributes(inode_id);
+    replies_.invalidate_attributes(inode_id);
   }
   for (const auto& [directory_id, names] : changed_names) {
     watcher_wait_locks_.emplace(request.arrival_sequence, directory_id);
@@ -188,7 +188,7 @@ void Coherence::record_cancelled_change(const Request& request) {
     inode->may_have_old_group = true;
     inode->lost_access_mask |= request.lost_access_mask;
     inode->access_sequence = requests_.get_last_sequence();
-    invalidate_attributes(attributes_id);
+    replies_.invalidate_attributes(attributes_id);
   }
   context_.post_task([this, attributes_id, inode_ids = request.changed_ids,
                       file_id = attributes_id != 0 ? attributes_id : request.file_id,

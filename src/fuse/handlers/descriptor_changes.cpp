@@ -72,7 +72,7 @@ Result<void> save_descriptor_change(FuseRequest& request, const client::InodeVie
           : type != proto::FILE_TYPE_SYMLINK;
   Result<void> result = save_before_reply(request, may_be_read_only, reply);
   if (!result) {  // Other requests see the change before the kernel gets the reply.
-    get_adapter(request.handle).get_coherence().invalidate_attributes(inode.inode_id);
+    get_adapter(request.handle).get_coherence().get_replies().invalidate_attributes(inode.inode_id);
   }
   return result;
 }

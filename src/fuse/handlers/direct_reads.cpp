@@ -82,7 +82,7 @@ Result<void> find_buffers(const DirectReadPointer& read, FuseRequest& request,
   }
   if (read->is_caller_running) {
     read->is_inspected = false;
-    return adapter.get_coherence().follow_caller(request);
+    return adapter.get_coherence().get_replies().follow_caller(request);
   }
   RETURN_IF_ERROR(read->copy_result);
   store_next_buffer(request.handle, read);

@@ -148,7 +148,7 @@ void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, c
         std::vector<InodeId> parent_ids = coherence.get_inodes().list_parent_ids(inode_id);
         parent_ids.push_back(entry.parent_id);
         RETURN_IF_ERROR(recheck_paths(request, operation, parent_ids));
-        RETURN_IF_ERROR(coherence.follow_lookups(request, operation, inode_id));
+        RETURN_IF_ERROR(coherence.get_replies().follow_lookups(request, operation, inode_id));
         RETURN_IF_ERROR(coherence.confirm_size(request, operation, inode_id));
         ASSIGN_OR_RETURN(const client::InodeView child,
                          operation.link_object(inode_id, entry.parent_id, entry.name));
@@ -183,7 +183,8 @@ void handle_removal(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
         RETURN_IF_ERROR(recheck_paths(request, operation, {entry.parent_id}));
         enable_entry_rechecks(request, operation);
         Coherence& coherence = get_adapter(request.handle).get_coherence();
-        RETURN_IF_ERROR(coherence.prepare_removal(request, operation, entry.parent_id, entry.name));
+        RETURN_IF_ERROR(coherence.get_replies().prepare_removal(request, operation, entry.parent_id,
+                                                                entry.name));
         RETURN_IF_ERROR((operation.*Remove)(entry.parent_id, entry.name));
         coherence.record_removal(request, entry.parent_id, entry.name);
         return reply_with_success(request);
@@ -202,7 +203,8 @@ Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
   RETURN_IF_ERROR(recheck_paths(request, operation, {source.parent_id, target.parent_id}));
   enable_entry_rechecks(request, operation);
   Coherence& coherence = get_adapter(request.handle).get_coherence();
-  RETURN_IF_ERROR(coherence.prepare_removal(request, operation, target.parent_id, target.name));
+  RETURN_IF_ERROR(
+      coherence.get_replies().prepare_removal(request, operation, target.parent_id, target.name));
   RETURN_IF_ERROR(
       operation.rename_entry(source.parent_id, source.name, target.parent_id, target.name, mode));
   request.reply_to_signal = [=, &coherence, &request] {

@@ -61,7 +61,10 @@ class ListingBuilder {
     if (operation_.has_listed_snapshot()) {
       PROBE("fuse.snapshot_listed");
     }
-    get_adapter(request_.handle).get_coherence().record_listing(request_, directory_id_);
+    get_adapter(request_.handle)
+        .get_coherence()
+        .get_replies()
+        .record_listing(request_, directory_id_);
     fuse_reply_buf(request_.handle, buffer_.data(), used_bytes_);
   }
 
