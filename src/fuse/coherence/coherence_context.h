@@ -13,6 +13,7 @@ namespace epochfs::fuse {
 
 class RequestTracker;
 class ReplyTracker;
+class WatchUpdater;
 class Coherence;
 
 struct CoherenceOptions {
@@ -39,6 +40,7 @@ struct CoherenceContext {
   const Lifetime& lifetime_;
   RequestTracker& requests_;
   ReplyTracker& replies_;
+  WatchUpdater& watches_;
   Coherence& coherence_;
 };
 

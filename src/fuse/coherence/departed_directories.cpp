@@ -15,7 +15,7 @@ namespace epochfs::fuse {
 
 // Whether the directory has a new parent that is not beneath `root_id_`. False if an ancestor is
 // unreadable.
-Result<bool> Coherence::has_left_mount(client::Operation& operation, InodeId directory_id) {
+Result<bool> WatchUpdater::has_left_mount(client::Operation& operation, InodeId directory_id) {
   if (root_id_ == kRootInodeId) {
     return false;
   }
@@ -36,7 +36,7 @@ Result<bool> Coherence::has_left_mount(client::Operation& operation, InodeId dir
 }
 
 // After the invalidation, each search of a directory sends a GETATTR, which fails.
-tl::unexpected<Error> Coherence::revoke_subtree(AccessUpdate& update) {
+tl::unexpected<Error> WatchUpdater::revoke_subtree(AccessUpdate& update) {
   PROBE("fuse.directory_left_mount");
   const absl::btree_set<InodeId> directory_ids = inodes_.list_subtree_directories(update.inode_id);
   std::vector<KeyRange> ranges;
@@ -49,15 +49,15 @@ tl::unexpected<Error> Coherence::revoke_subtree(AccessUpdate& update) {
     update.departed_path = inodes_.find_path(update.inode_id);
     revoke_directories(directory_ids, resume);
   };
-  context_.post_task(
-      [this, ranges, on_invalidated] { start_invalidation(ranges, on_invalidated); });
+  post_task(
+      [this, ranges, on_invalidated] { coherence_.start_invalidation(ranges, on_invalidated); });
   return tl::unexpected(Error{kPostponed});
 }
 
 // getcwd fails only if the dentry of the working directory itself is unhashed. A name in a revoked
 // directory can denote nothing else any more, so it is dropped.
-void Coherence::revoke_directories(const absl::btree_set<InodeId>& directory_ids,
-                                   const Task& on_done) {
+void WatchUpdater::revoke_directories(const absl::btree_set<InodeId>& directory_ids,
+                                      const Task& on_done) {
   NamesByDirectory names = inodes_.list_aliases(directory_ids);
   const auto pending_count = std::make_shared<size_t>(1);
   const Task finish_step = [pending_count, on_done] {
@@ -72,7 +72,7 @@ void Coherence::revoke_directories(const absl::btree_set<InodeId>& directory_ids
       kernel_.drop_names(node_id, std::move(element->second), finish_step);
     }
   }
-  context_.post_task(finish_step);
+  post_task(finish_step);
 }
 
 }  // namespace epochfs::fuse

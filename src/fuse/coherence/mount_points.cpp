@@ -80,7 +80,7 @@ Result<std::optional<EntryReply>> Coherence::keep_mounts(Request& request,
   }
   if (!std::exchange(request.has_followed_move, true)) {  // Such a call holds no lock.
     context_.post_task([this, directory_id, resume = requests_.make_resume_task(request)] {
-      update_access(directory_id, resume);
+      watches_.update_access(directory_id, resume);
     });
     return tl::unexpected(Error{kPostponed});
   }

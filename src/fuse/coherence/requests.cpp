@@ -71,7 +71,7 @@ void RequestTracker::finish_request(Request& request, std::errc code) {
   held_request_count_ -= request.is_held ? 1 : 0;
   held_own_request_count_ -= request.is_held_own_request ? 1 : 0;
   coherence_.forget_locked_files(request);
-  coherence_.end_watcher_wait(request);
+  watches_.end_watcher_wait(request);
   const bool was_tracked = std::exchange(request.is_tracked, false);
   if (was_tracked) {
     std::erase(activities_.at(request.file_id).held_requests, request.shared_from_this());
@@ -183,7 +183,7 @@ bool RequestTracker::has_held_request(InodeId file_id,
 
 void RequestTracker::resume_request(const RequestPointer& request, std::errc code) {
   if (request->is_access_update) {
-    coherence_.run_access_update(std::static_pointer_cast<AccessUpdate>(request));
+    watches_.run_access_update(std::static_pointer_cast<AccessUpdate>(request));
   } else {
     resume_request_(request, code);
   }

@@ -12,14 +12,14 @@ constexpr std::string_view kTemporaryNamePrefix = ".epochfs-refresh-\n";
 
 }  // namespace
 
-std::string Coherence::add_temporary_name(InodeId inode_id) {
+std::string WatchUpdater::add_temporary_name(InodeId inode_id) {
   std::string name = fmt::format("{}{}", kTemporaryNamePrefix, requests_.allocate_sequence());
   temporary_names_[name] = inode_id;
   return name;
 }
 
-std::optional<InodeId> Coherence::look_up_temporary_name(const Request& request,
-                                                         std::string_view name) {
+std::optional<InodeId> WatchUpdater::look_up_temporary_name(const Request& request,
+                                                            std::string_view name) {
   if (!name.starts_with(kTemporaryNamePrefix) || !requests_.is_own_request(request)) {
     return std::nullopt;
   }

@@ -17,7 +17,7 @@ constexpr uint32_t kMaxWalkCount = 32;
 
 // The kernel checks the permissions of a directory before it follows "..". So a path walk can wait
 // for a move that no update has reported, as after the expiry of a session.
-Result<void> Coherence::follow_missed_move(Request& request, const client::InodeView& view) {
+Result<void> WatchUpdater::follow_missed_move(Request& request, const client::InodeView& view) {
   const InodeId directory_id = view.inode_id;
   if (view.access->type() != proto::FILE_TYPE_DIRECTORY || view.access->parent_ids().empty() ||
       directory_id == root_id_ || request.has_followed_move ||
@@ -31,14 +31,14 @@ Result<void> Coherence::follow_missed_move(Request& request, const client::Inode
     return {};
   }
   request.has_followed_move = true;
-  context_.post_task([this, directory_id, resume = requests_.make_resume_task(request)] {
+  post_task([this, directory_id, resume = requests_.make_resume_task(request)] {
     update_access(directory_id, resume);
   });
   return tl::unexpected(Error{kPostponed});
 }
 
 // Succeeds without a move if the directory was removed, or the credential may not read its path.
-Result<void> Coherence::update_path(AccessUpdate& update, client::Operation& operation) {
+Result<void> WatchUpdater::update_path(AccessUpdate& update, client::Operation& operation) {
   if (!update.is_path_current && update.inode_id != root_id_) {
     ASSIGN_OR_RETURN(const bool is_outside_mount, has_left_mount(operation, update.inode_id));
     if (is_outside_mount) {
@@ -60,7 +60,7 @@ Result<void> Coherence::update_path(AccessUpdate& update, client::Operation& ope
   }
   if (update.restored_count < update.displaced_ids.size()) {
     const InodeId displaced_id = update.displaced_ids[update.restored_count++];
-    context_.post_task([this, displaced_id, resume = requests_.make_resume_task(update)] {
+    post_task([this, displaced_id, resume = requests_.make_resume_task(update)] {
       update_access(displaced_id, resume);
     });
     return tl::unexpected(Error{kPostponed});
@@ -71,8 +71,8 @@ Result<void> Coherence::update_path(AccessUpdate& update, client::Operation& ope
 // After an exchange, `path` leads through another directory's dentry. Its failed revalidation would
 // detach the mounts beneath it, so a lookup first moves the highest such dentry to a temporary
 // name.
-Result<void> Coherence::displace_directory(AccessUpdate& update, client::Operation& operation,
-                                           const std::string& path) {
+Result<void> WatchUpdater::displace_directory(AccessUpdate& update, client::Operation& operation,
+                                              const std::string& path) {
   InodeId other_id = 0;
   size_t name_offset = 0;
   std::string prefix = path;
@@ -108,8 +108,8 @@ Result<void> Coherence::displace_directory(AccessUpdate& update, client::Operati
                    [this, name] { temporary_names_.erase(name); });
 }
 
-tl::unexpected<Error> Coherence::walk_path(AccessUpdate& update, std::string path,
-                                           const Task& on_done) {
+tl::unexpected<Error> WatchUpdater::walk_path(AccessUpdate& update, std::string path,
+                                              const Task& on_done) {
   requests_.begin_own_call();
   ++walk_count_;
   update.walk_start_time = runtime_.get_time();
@@ -128,8 +128,8 @@ tl::unexpected<Error> Coherence::walk_path(AccessUpdate& update, std::string pat
   return tl::unexpected(Error{kPostponed});
 }
 
-Result<std::string> Coherence::find_current_path(AccessUpdate& update,
-                                                 client::Operation& operation) {
+Result<std::string> WatchUpdater::find_current_path(AccessUpdate& update,
+                                                    client::Operation& operation) {
   std::string path;
   for (InodeId directory_id = update.inode_id; directory_id != root_id_;) {
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(directory_id));
@@ -147,8 +147,9 @@ Result<std::string> Coherence::find_current_path(AccessUpdate& update,
 }
 
 // An object does not store its name, so the parent is listed unless the last known name is right.
-Result<std::string> Coherence::find_current_name(AccessUpdate& update, client::Operation& operation,
-                                                 InodeId parent_id, InodeId directory_id) {
+Result<std::string> WatchUpdater::find_current_name(AccessUpdate& update,
+                                                    client::Operation& operation, InodeId parent_id,
+                                                    InodeId directory_id) {
   const auto [entry, is_new] = update.name_searches.try_emplace({parent_id, directory_id});
   AccessUpdate::NameSearch& search = entry->second;
   if (const auto path = is_new ? inodes_.find_path(directory_id) : std::nullopt) {

@@ -32,13 +32,13 @@ bool may_need_lock(const AccessUpdate& update, InodeId locked_id) {
 }  // namespace
 
 // No request reports a working directory or a mount point, so each directory may be one.
-bool Coherence::needs_watch(InodeId inode_id) {
+bool WatchUpdater::needs_watch(InodeId inode_id) {
   const KernelInode* inode = inodes_.find_inode(inode_id);
-  return inode != nullptr && (inode->is_directory || may_be_open(*inode)) &&
+  return inode != nullptr && (inode->is_directory || coherence_.may_be_open(*inode)) &&
          (inode_id != kRootInodeId || root_id_ == kRootInodeId);
 }
 
-std::vector<InodeId> Coherence::list_watched_inodes(const KeyRange& range) {
+std::vector<InodeId> WatchUpdater::list_watched_inodes(const KeyRange& range) {
   std::vector<InodeId> inode_ids = inodes_.list_inodes(range);
   std::erase_if(inode_ids, [&](InodeId inode_id) {
     return !needs_watch(inode_id) || !range.overlaps(inodes_.find_inode(inode_id)->is_directory
@@ -48,8 +48,8 @@ std::vector<InodeId> Coherence::list_watched_inodes(const KeyRange& range) {
   return inode_ids;
 }
 
-bool Coherence::apply_update(const proto::WatchUpdate& update, const Task& on_done) {
-  context_.post_task([this, update, on_done] {
+bool WatchUpdater::apply_update(const proto::WatchUpdate& update, const Task& on_done) {
+  post_task([this, update, on_done] {
     if (!needs_watch(update.inode_id())) {
       client_->stop_watch(update.inode_id());
       on_done();
@@ -63,7 +63,7 @@ bool Coherence::apply_update(const proto::WatchUpdate& update, const Task& on_do
 }
 
 // From Linux 6.18 on, the kernel can forget a directory that nothing uses, which ends its watch.
-void Coherence::update_unless_idle(InodeId inode_id, const Task& on_done) {
+void WatchUpdater::update_unless_idle(InodeId inode_id, const Task& on_done) {
   const KernelInode& inode = *inodes_.find_inode(inode_id);
   if (!inode.is_reported) {
     on_done();
@@ -78,21 +78,21 @@ void Coherence::update_unless_idle(InodeId inode_id, const Task& on_done) {
     return;
   }
   kernel_.release_inodes(std::move(subtree));
-  context_.start_timer(kForgetDelay, [=, this] { update_access(inode_id, on_done); });
+  start_timer(kForgetDelay, [=, this] { update_access(inode_id, on_done); });
 }
 
-void Coherence::update_access(InodeId inode_id, const Task& on_done) {
+void WatchUpdater::update_access(InodeId inode_id, const Task& on_done) {
   const auto update = std::make_shared<AccessUpdate>();
   update->inode_id = inode_id;
   update->on_done = on_done;
   update->old_path_ids = inodes_.list_path_ids(inode_id);
-  update->deadline = get_update_deadline();
+  update->deadline = coherence_.get_update_deadline();
   requests_.start_request(*update);
   run_access_update(update);
   poll_access_update(update);
 }
 
-void Coherence::run_access_update(const std::shared_ptr<AccessUpdate>& update) {
+void WatchUpdater::run_access_update(const std::shared_ptr<AccessUpdate>& update) {
   client_->run_operation([this, update](client::Operation& operation) {
     const Result<void> result = advance_access_update(*update, operation);
     if (result ||
@@ -103,7 +103,8 @@ void Coherence::run_access_update(const std::shared_ptr<AccessUpdate>& update) {
   });
 }
 
-Result<void> Coherence::advance_access_update(AccessUpdate& update, client::Operation& operation) {
+Result<void> WatchUpdater::advance_access_update(AccessUpdate& update,
+                                                 client::Operation& operation) {
   const InodeId inode_id = update.inode_id;
   if (std::optional<std::string> path = std::exchange(update.departed_path, std::nullopt)) {
     return walk_path(update, *std::move(path));  // The failed revalidation unhashes its dentry.
@@ -115,22 +116,22 @@ Result<void> Coherence::advance_access_update(AccessUpdate& update, client::Oper
     operation.set_status_lease_optional(true);
     RETURN_IF_ERROR(update_path(update, operation));
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-    if (!has_access_changed(update, inode_id, *access)) {
+    if (!coherence_.has_access_changed(update, inode_id, *access)) {
       return {};
     }
   }
   ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
-  return confirm_attributes(update, view);
+  return coherence_.confirm_attributes(update, view);
 }
 
 // A call that waits for watchers holds locks in its kernel. Two of them on different mounts could
 // each block the path walk for which the other waits, and so can any call that waits for a cut
 // office. That walk then continues after the answer.
-void Coherence::poll_access_update(const std::shared_ptr<AccessUpdate>& update) {
+void WatchUpdater::poll_access_update(const std::shared_ptr<AccessUpdate>& update) {
   if (!update->on_done) {
     return;
   }
-  context_.start_timer(kDeadlockPollInterval, [this, update] {
+  start_timer(kDeadlockPollInterval, [this, update] {
     const TimePoint now = runtime_.get_time();
     if (update->walk_start_time && requests_.has_held_own_request()) {
       update->walk_start_time = now;  // It may be waiting for a lease instead of a lock.
@@ -148,14 +149,14 @@ void Coherence::poll_access_update(const std::shared_ptr<AccessUpdate>& update) 
   });
 }
 
-void Coherence::answer_access_update(AccessUpdate& update) {
+void WatchUpdater::answer_access_update(AccessUpdate& update) {
   if (update.on_done) {
-    context_.post_task(std::exchange(update.on_done, nullptr));
+    post_task(std::exchange(update.on_done, nullptr));
   }
 }
 
 // Each attempt may be the one that applies the mutation, and holds the exclusive lease.
-void Coherence::record_watchers(Request& request, InodeId inode_id) {
+void WatchUpdater::record_watchers(Request& request, InodeId inode_id) {
   if (std::ranges::count(request.changed_ids, inode_id) == 0) {
     request.changed_ids.push_back(inode_id);
   }
@@ -164,7 +165,7 @@ void Coherence::record_watchers(Request& request, InodeId inode_id) {
 
 // Other mounts see the change before this kernel gets the reply, so it must not answer from its
 // caches meanwhile.
-void Coherence::start_watcher_wait(Request& request, const NamesByDirectory& changed_names) {
+void WatchUpdater::start_watcher_wait(Request& request, const NamesByDirectory& changed_names) {
   PROBE("fuse.call_waits_for_watchers");
   if (changed_names.size() > 1) {
     watcher_wait_locks_.emplace(request.arrival_sequence, kRenameLockId);
@@ -175,12 +176,12 @@ void Coherence::start_watcher_wait(Request& request, const NamesByDirectory& cha
   }
   for (const auto& [directory_id, names] : changed_names) {
     watcher_wait_locks_.emplace(request.arrival_sequence, directory_id);
-    fence_directory(directory_id, names);
+    coherence_.fence_directory(directory_id, names);
   }
 }
 
 // The kernel gets an error, so it lacks the change like that of a watcher.
-void Coherence::record_cancelled_change(const Request& request) {
+void WatchUpdater::record_cancelled_change(const Request& request) {
   const InodeId attributes_id = request.changed_attributes_id;
   // Precedes the reply, because a call that waits for the lock of the inode runs right after it.
   if (KernelInode* inode = attributes_id == 0 ? nullptr : inodes_.find_inode(attributes_id)) {
@@ -190,11 +191,11 @@ void Coherence::record_cancelled_change(const Request& request) {
     inode->access_sequence = requests_.get_last_sequence();
     replies_.invalidate_attributes(attributes_id);
   }
-  context_.post_task([this, attributes_id, inode_ids = request.changed_ids,
-                      file_id = attributes_id != 0 ? attributes_id : request.file_id,
-                      has_watchers = request.has_watchers] {
+  post_task([this, attributes_id, inode_ids = request.changed_ids,
+             file_id = attributes_id != 0 ? attributes_id : request.file_id,
+             has_watchers = request.has_watchers] {
     if (attributes_id != 0) {
-      start_invalidation({make_key_range(attributes_id, kAccessPosition)}, [] {});
+      coherence_.start_invalidation({make_key_range(attributes_id, kAccessPosition)}, [] {});
     }
     if (has_watchers) {
       client_->run_operation([inode_ids](client::Operation& operation) {

@@ -44,7 +44,7 @@ Result<void> recheck_entry(FuseRequest& request, client::Operation& operation,
   }
   const proto::Access& child = *entry.child->access;
   if (entry.new_parent_id != 0 && child.type() == proto::FILE_TYPE_DIRECTORY) {
-    coherence.record_watchers(request, entry.child->inode_id);
+    coherence.get_watches().record_watchers(request, entry.child->inode_id);
   }
   const bool has_changed = is_replaced || has_access_changed(request, entry.child->inode_id, child);
   ASSIGN_OR_RETURN(const proto::Access* parent, operation.get_access(entry.parent_id));

@@ -221,7 +221,7 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
                                             client::Operation& operation) -> Result<void> {
         Coherence& coherence = get_adapter(request.handle).get_coherence();
         if (const std::optional<InodeId> inode_id =
-                coherence.look_up_temporary_name(request, name)) {
+                coherence.get_watches().look_up_temporary_name(request, name)) {
           return reply_to_temporary_name(request, *inode_id);
         }
         RETURN_IF_ERROR(

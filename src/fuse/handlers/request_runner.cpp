@@ -113,7 +113,7 @@ void RequestRunner::run_attempt(const FuseRequestPointer& request, client::Opera
   } else if (result.error().code != client::kWouldBlock) {
     spdlog::debug("request failed: {}", result.error().message);
     if (request->changed_attributes_id != 0) {
-      coherence_.record_cancelled_change(*request);
+      coherence_.get_watches().record_cancelled_change(*request);
     }
     request->restarts_call = result.error().code == std::errc{ESTALE};
     fuse_reply_err(request->handle, static_cast<int>(result.error().code));
@@ -146,7 +146,7 @@ void RequestRunner::cancel_terminated_requests() {
     if ((is_cancelled && is_cancelled()) || (status && status->has_fatal_signal)) {
       PROBE("fuse.request_interrupted");
       if (request->is_applied) {
-        coherence_.record_cancelled_change(*request);
+        coherence_.get_watches().record_cancelled_change(*request);
       }
       fail_request(request, std::errc::interrupted);
     } else if (status || is_cancelled) {

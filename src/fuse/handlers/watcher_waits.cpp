@@ -11,7 +11,7 @@ Result<void> wait_for_watchers(FuseRequest& request, const NamesByDirectory& cha
   }
   request.is_applied = true;
   FuseAdapter& adapter = get_adapter(request.handle);
-  adapter.get_coherence().start_watcher_wait(request, changed_names);
+  adapter.get_coherence().get_watches().start_watcher_wait(request, changed_names);
   // Runs as a task, because the body that it replaces must have returned.
   adapter.get_runtime().post_task([&adapter, reply, held = request.get_pointer()] {
     held->body = [reply](FuseRequest& current, client::Operation& operation) -> Result<void> {
