@@ -65,7 +65,8 @@ class RecallOrder : public testing::Test {
 
   void look_up_entry(pid_t thread_id, InodeId parent_id, std::string_view name) {
     ASSERT_TRUE(writer_.run_attempt([&](client::Operation& operation) {
-      return coherence_.look_up_entry(*start_request(thread_id), operation, parent_id, name);
+      return coherence_.get_names().look_up_entry(*start_request(thread_id), operation, parent_id,
+                                                  name);
     }));
   }
 

@@ -70,8 +70,8 @@ class EventOrder : public testing::Test {
     coherence_.attach_client(writer_.get_client(), [](const RequestPointer&, std::errc) {});
     const InodeId directory_id = writer_.get_attributes("/d").value().inode_id;
     ASSERT_TRUE(writer_.run_attempt([&](client::Operation& operation) {
-      return coherence_.look_up_entry(*start_request(kCallerThreadId), operation, directory_id,
-                                      "file");
+      return coherence_.get_names().look_up_entry(*start_request(kCallerThreadId), operation,
+                                                  directory_id, "file");
     }));
   }
 
@@ -114,7 +114,8 @@ TEST_F(EventOrder, NeitherOfTwoLookupsOfAChangedOpenFileGetsATimeout) {
   ASSERT_OK(writer_.set_attributes("/d/file", {.modification_time_ns = 1}));
   for (const pid_t thread_id : {kCallerThreadId, kCallerThreadId + kDaemonThreadId}) {
     const Result<EntryReply> reply = writer_.run_attempt([&](client::Operation& operation) {
-      return coherence_.look_up_entry(*start_request(thread_id), operation, directory_id, "file");
+      return coherence_.get_names().look_up_entry(*start_request(thread_id), operation,
+                                                  directory_id, "file");
     });
     EXPECT_EQ(reply.value().entry_timeout, Duration::zero());
   }
@@ -124,7 +125,8 @@ TEST_F(EventOrder, NeitherOfTwoLookupsOfAChangedOpenFileGetsATimeout) {
 TEST_F(EventOrder, ARestartInspectsOnlyItsOwnThread) {
   for (pid_t thread_id = 1; thread_id < 3000; ++thread_id) {
     kernel_.inspected_thread_ids.clear();
-    ASSERT_FALSE(coherence_.restart_truncating_open(*start_request(thread_id), file_id_));
+    ASSERT_FALSE(
+        coherence_.get_names().restart_truncating_open(*start_request(thread_id), file_id_));
     ASSERT_EQ(kernel_.inspected_thread_ids, std::vector{thread_id});
   }
 }

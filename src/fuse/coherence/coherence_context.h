@@ -14,6 +14,7 @@ namespace epochfs::fuse {
 class RequestTracker;
 class ReplyTracker;
 class WatchUpdater;
+class NameCoherence;
 class Coherence;
 
 struct CoherenceOptions {
@@ -41,6 +42,7 @@ struct CoherenceContext {
   RequestTracker& requests_;
   ReplyTracker& replies_;
   WatchUpdater& watches_;
+  NameCoherence& names_;
   Coherence& coherence_;
 };
 

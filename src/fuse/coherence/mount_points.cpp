@@ -47,7 +47,8 @@ bool is_inner_name(const std::vector<std::string>& paths, std::string_view name)
 }  // namespace
 
 // Returns the directory whose dentry the LOOKUP may revalidate, or 0.
-InodeId Coherence::start_revalidation(Request& request, InodeId parent_id, std::string_view name) {
+InodeId NameCoherence::start_revalidation(Request& request, InodeId parent_id,
+                                          std::string_view name) {
   if (!request.revalidation) {
     const InodeId child_id = inodes_.get_dentry_child(parent_id, name);
     request.revalidation =
@@ -57,9 +58,10 @@ InodeId Coherence::start_revalidation(Request& request, InodeId parent_id, std::
 }
 
 // That directory has lost the name. Returns nothing if the kernel may invalidate its dentry.
-Result<std::optional<EntryReply>> Coherence::keep_mounts(Request& request,
-                                                         client::Operation& operation,
-                                                         InodeId parent_id, std::string_view name) {
+Result<std::optional<EntryReply>> NameCoherence::keep_mounts(Request& request,
+                                                             client::Operation& operation,
+                                                             InodeId parent_id,
+                                                             std::string_view name) {
   Revalidation& revalidation = request.revalidation.value();
   const InodeId directory_id = revalidation.directory_id;
   const std::optional<client::InodeView> leased = operation.peek_attributes(directory_id);
@@ -79,7 +81,7 @@ Result<std::optional<EntryReply>> Coherence::keep_mounts(Request& request,
     return std::nullopt;
   }
   if (!std::exchange(request.has_followed_move, true)) {  // Such a call holds no lock.
-    context_.post_task([this, directory_id, resume = requests_.make_resume_task(request)] {
+    post_task([this, directory_id, resume = requests_.make_resume_task(request)] {
       watches_.update_access(directory_id, resume);
     });
     return tl::unexpected(Error{kPostponed});
@@ -101,7 +103,7 @@ Result<std::optional<EntryReply>> Coherence::keep_mounts(Request& request,
 }
 
 // A mount table has no inode numbers, so names are compared.
-tl::unexpected<Error> Coherence::find_mounts(Request& request, std::string_view name) {
+tl::unexpected<Error> NameCoherence::find_mounts(Request& request, std::string_view name) {
   const auto names = std::make_shared<std::set<std::string>>();
   kernel_.run_inspection(
       [names, &kernel = kernel_] { *names = kernel.list_mount_point_names(); },

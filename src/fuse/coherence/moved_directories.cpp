@@ -39,13 +39,13 @@ bool is_last_name(const std::vector<std::string>& paths, std::string_view name) 
 
 }  // namespace
 
-bool Coherence::may_move_dentry(InodeId inode_id, InodeId parent_id) const {
+bool NameCoherence::may_move_dentry(InodeId inode_id, InodeId parent_id) const {
   return inodes_.has_other_parent(inode_id, parent_id) || moving_directory_ids_.contains(inode_id);
 }
 
 // A mutation needs the real inode of its parent, so only its last name can be a placeholder.
-Result<bool> Coherence::can_use_placeholder(Request& request, const SystemCall& call,
-                                            std::string_view name) {
+Result<bool> NameCoherence::can_use_placeholder(Request& request, const SystemCall& call,
+                                                std::string_view name) {
   if (!call.accepts_placeholder || call.is_stat ||
       (call.may_create_entry && call.kind == SystemCallKind::kOutsidePathWalk)) {
     return call.accepts_placeholder;
@@ -57,8 +57,9 @@ Result<bool> Coherence::can_use_placeholder(Request& request, const SystemCall& 
 // A restarted removal or rename could not restart again for an outdated dentry; see check_dentry.
 // So the names of a rename get no timeout. Returns whether `child` must also be a placeholder,
 // because it is a directory without a dentry of that name.
-Result<bool> Coherence::is_restarted_change(Request& request, InodeId parent_id,
-                                            std::string_view name, const client::InodeView& child) {
+Result<bool> NameCoherence::is_restarted_change(Request& request, InodeId parent_id,
+                                                std::string_view name,
+                                                const client::InodeView& child) {
   const auto restart = restarted_calls_.find(request.thread_id);
   if (restart == restarted_calls_.end()) {
     return false;
@@ -78,9 +79,9 @@ Result<bool> Coherence::is_restarted_change(Request& request, InodeId parent_id,
   return can_use_placeholder(request, call, name);
 }
 
-Result<EntryReply> Coherence::make_moved_entry(Request& request, InodeId parent_id,
-                                               std::string_view name,
-                                               const client::InodeView& child) {
+Result<EntryReply> NameCoherence::make_moved_entry(Request& request, InodeId parent_id,
+                                                   std::string_view name,
+                                                   const client::InodeView& child) {
   SystemCall call;
   if (!kernel_.is_own_thread(request.thread_id)) {
     ASSIGN_OR_RETURN(call, requests_.read_system_call(request));
@@ -119,7 +120,8 @@ Result<EntryReply> Coherence::make_moved_entry(Request& request, InodeId parent_
   return reply;
 }
 
-void Coherence::add_moved_entry(InodeId parent_id, std::string_view name, const SystemCall& call) {
+void NameCoherence::add_moved_entry(InodeId parent_id, std::string_view name,
+                                    const SystemCall& call) {
   const TimePoint now = runtime_.get_time();
   std::erase_if(moved_entries_, [&](const auto& entry) {
     return entry.second.expiry_time <= now && entry.second.waiter.expired();
@@ -131,8 +133,8 @@ void Coherence::add_moved_entry(InodeId parent_id, std::string_view name, const 
 // The permission check of the parent is the last request of the restart that holds no lock. It is
 // answered only while the name is leased and its dentry is in place. A recall then waits for the
 // thread to send its LOOKUP.
-Result<void> Coherence::confirm_moved_entry(Request& request, client::Operation& operation,
-                                            InodeId parent_id) {
+Result<void> NameCoherence::confirm_moved_entry(Request& request, client::Operation& operation,
+                                                InodeId parent_id) {
   const auto entry = moved_entries_.find({parent_id, request.thread_id});
   if (entry == moved_entries_.end()) {
     return {};
@@ -166,11 +168,11 @@ Result<void> Coherence::confirm_moved_entry(Request& request, client::Operation&
   const auto is_parent_range = [&](const KeyRange& range) {
     return range.overlaps(make_object_range(parent_id));
   };
-  if (std::ranges::any_of(get_drains(), [&](const Drain& drain) {
+  if (std::ranges::any_of(coherence_.get_drains(), [&](const Drain& drain) {
         return drain.phase != Drain::Phase::kResizes &&
                std::ranges::any_of(drain.ranges, is_parent_range);
       })) {
-    return wait_for_drain(request);  // That recall would not wait for the thread.
+    return coherence_.wait_for_drain(request);  // That recall would not wait for the thread.
   }
   moved.is_absent = !child && child.error().code == std::errc::no_such_file_or_directory;
   requests_.hold_request(request);  // A recall waits only for the threads of held requests.
@@ -179,21 +181,21 @@ Result<void> Coherence::confirm_moved_entry(Request& request, client::Operation&
 
 // The lookup of an absent name waits for the lock of the parent, and no recall can wait for that.
 // Each call checks the parent anew until `expiry_time`, so `is_absent` is not from an earlier one.
-bool Coherence::was_absent_during_call(const SystemCall& call, InodeId parent_id,
-                                       std::string_view name) const {
+bool NameCoherence::was_absent_during_call(const SystemCall& call, InodeId parent_id,
+                                           std::string_view name) const {
   const auto entry = moved_entries_.find({parent_id, call.thread_id});
   return entry != moved_entries_.end() && entry->second.is_absent && entry->second.name == name &&
          entry->second.expiry_time > runtime_.get_time();
 }
 
 // The attributes of the parent then get no timeout, so that the restart sends its GETATTR.
-bool Coherence::has_moved_entry(InodeId parent_id) const {
+bool NameCoherence::has_moved_entry(InodeId parent_id) const {
   return std::any_of(
       moved_entries_.lower_bound({parent_id, 0}), moved_entries_.lower_bound({parent_id + 1, 0}),
       [this](const auto& entry) { return entry.second.expiry_time > runtime_.get_time(); });
 }
 
-void Coherence::move_directory(InodeId parent_id, InodeId directory_id) {
+void NameCoherence::move_directory(InodeId parent_id, InodeId directory_id) {
   std::optional<std::string> path = inodes_.find_path(directory_id);
   if (!path) {
     inodes_.mark_parent_unknown(directory_id);
@@ -220,13 +222,13 @@ void Coherence::move_directory(InodeId parent_id, InodeId directory_id) {
 
 // The restart must not meet another moved directory, so the daemon first walks the whole paths of
 // the call. They can lead to a file system that blocks, so no other thread waits for this.
-void Coherence::prepare_restart(InodeId parent_id, const SystemCall& call) {
+void NameCoherence::prepare_restart(InodeId parent_id, const SystemCall& call) {
   raise_move_fence(parent_id);
   fences_.at(parent_id).repeated_calls.push_back(call);
   repeat_lookups(parent_id, call);
 }
 
-void Coherence::repeat_lookups(InodeId parent_id, const SystemCall& call) {
+void NameCoherence::repeat_lookups(InodeId parent_id, const SystemCall& call) {
   kernel_.look_up_arguments(call, [=, this, lookup_count = moving_lookup_count_](bool is_stale) {
     if (!is_stale || lookup_count == moving_lookup_count_) {  // ESTALE can have other causes.
       std::vector<SystemCall>& calls = fences_.at(parent_id).repeated_calls;
@@ -240,18 +242,18 @@ void Coherence::repeat_lookups(InodeId parent_id, const SystemCall& call) {
   });
 }
 
-void Coherence::raise_move_fence(InodeId directory_id) {
+void NameCoherence::raise_move_fence(InodeId directory_id) {
   replies_.invalidate_attributes(directory_id);
   raise_fence(directory_id);
   requests_.begin_own_call();
 }
 
-void Coherence::lower_move_fence(InodeId directory_id) {
+void NameCoherence::lower_move_fence(InodeId directory_id) {
   requests_.end_own_call();
   lower_fence(directory_id);
 }
 
-void Coherence::finish_moved_entry(const Request& request, InodeId inode_id) {
+void NameCoherence::finish_moved_entry(const Request& request, InodeId inode_id) {
   if (const auto entry = moved_entries_.find({inode_id, request.thread_id});
       entry != moved_entries_.end() && !entry->second.is_absent) {
     moved_entries_.erase(entry);

@@ -27,13 +27,13 @@ constexpr size_t kCallsPerSweep = 1024;
 
 }  // namespace
 
-Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation& operation,
-                                            InodeId parent_id, std::string_view name) {
+Result<EntryReply> NameCoherence::look_up_entry(Request& request, client::Operation& operation,
+                                                InodeId parent_id, std::string_view name) {
   const InodeId directory_id = resolve_placeholder(parent_id);
   const InodeId old_directory_id = start_revalidation(request, parent_id, name);
   operation.set_status_lease_optional(true);
   Result<client::InodeView> child = operation.look_up_entry(directory_id, name);
-  if (child && !child->is_status_leased && is_size_in_use(child->inode_id)) {
+  if (child && !child->is_status_leased && coherence_.is_size_in_use(child->inode_id)) {
     operation.set_status_lease_optional(false);
     child = operation.look_up_entry(directory_id, name);
   }
@@ -64,9 +64,9 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
   if (!child) {
     return make_entry(request, parent_id, name, std::nullopt);
   }
-  RETURN_IF_ERROR(confirm_size(request, operation, child->inode_id));
-  RETURN_IF_ERROR(confirm_found_owner(request, *child));
-  RETURN_IF_ERROR(confirm_link_count(request, *child));
+  RETURN_IF_ERROR(coherence_.confirm_size(request, operation, child->inode_id));
+  RETURN_IF_ERROR(coherence_.confirm_found_owner(request, *child));
+  RETURN_IF_ERROR(coherence_.confirm_link_count(request, *child));
   ASSIGN_OR_RETURN(const bool is_ambiguous,
                    needs_placeholder(request, operation, parent_id, name, *child));
   if (is_ambiguous) {
@@ -89,7 +89,7 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
 
 // The kernel restarts a call only once, so a second ESTALE would reach the application. Records
 // that restart, and returns whether it was still unused.
-bool Coherence::claim_restart(Request& request, const std::string& registers) {
+bool NameCoherence::claim_restart(Request& request, const std::string& registers) {
   if (!restarted_calls_.contains(request.thread_id) &&
       (restarted_calls_.size() + 1) % kCallsPerSweep == 0) {
     // Reading the system call of a thread in execve would wait for the reply to its FLUSH.
@@ -101,19 +101,19 @@ bool Coherence::claim_restart(Request& request, const std::string& registers) {
   return std::exchange(entry->second, registers) != registers || is_new;
 }
 
-KernelInode& Coherence::record_lookup(const client::InodeView& view) {
+KernelInode& NameCoherence::record_lookup(const client::InodeView& view) {
   KernelInode& inode =
       inodes_.add_lookup(view.inode_id, view.access->type() == proto::FILE_TYPE_DIRECTORY);
   if (inode.lookup_count == 1) {
     client_->add_reference(view.inode_id);
   }
-  record_attributes(inode, view);
+  coherence_.record_attributes(inode, view);
   return inode;
 }
 
 // The attributes get no timeout, because an invalidation misses an inode until it is instantiated.
-Result<EntryReply> Coherence::look_up_inode(Request& request, client::Operation& operation,
-                                            InodeId inode_id) {
+Result<EntryReply> NameCoherence::look_up_inode(Request& request, client::Operation& operation,
+                                                InodeId inode_id) {
   if (kernel_.is_own_thread(request.thread_id)) {
     return make_error(std::errc{ESTALE}, "inode_id={} needs no refresh", inode_id);
   }
@@ -121,18 +121,21 @@ Result<EntryReply> Coherence::look_up_inode(Request& request, client::Operation&
   if (view.access->parent_ids().empty() && inode_id != kRootInodeId) {
     return make_error(std::errc{ESTALE}, "inode_id={} was removed", inode_id);
   }
-  RETURN_IF_ERROR(confirm_size(request, operation, inode_id));
+  RETURN_IF_ERROR(coherence_.confirm_size(request, operation, inode_id));
   const bool drops_pages = would_drop_pages(record_lookup(view), view);
   replies_.record_reply(request, 0, inode_id, drops_pages);
-  return EntryReply{.child = view,
-                    .attribute_timeout = choose_attribute_timeout(request, view, Duration::zero())};
+  return EntryReply{
+      .child = view,
+      .attribute_timeout = coherence_.choose_attribute_timeout(request, view, Duration::zero())};
 }
 
-EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std::string_view name,
-                                 const std::optional<client::InodeView>& child) {
-  const Duration lease_timeout = begin_lease_timeout();
+EntryReply NameCoherence::make_entry(const Request& request, InodeId parent_id,
+                                     std::string_view name,
+                                     const std::optional<client::InodeView>& child) {
+  const Duration lease_timeout = coherence_.begin_lease_timeout();
   const auto contention_end_time = contention_end_times_.find(parent_id);
-  bool is_cached = lease_timeout > Duration::zero() && !has_uncertain_access(parent_id) &&
+  bool is_cached = lease_timeout > Duration::zero() &&
+                   !coherence_.has_uncertain_access(parent_id) &&
                    (contention_end_time == contention_end_times_.end() ||
                     contention_end_time->second <= runtime_.get_time());
   EntryReply reply{.child = child};
@@ -145,8 +148,8 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
     // This reply may overtake an earlier one, and then applies its change.
     const bool may_apply_change = has_changed || replies_.has_page_dropping_reply(child->inode_id);
     const bool may_drop_pages =
-        inode.open_count != 0 ||
-        (may_apply_change && (may_be_open(inode) || may_have_pages(child->inode_id)));
+        inode.open_count != 0 || (may_apply_change && (coherence_.may_be_open(inode) ||
+                                                       coherence_.may_have_pages(child->inode_id)));
     if (request.kind == RequestKind::kOther && inode.lookup_count != 1 && may_drop_pages) {
       is_cached = false;
     }
@@ -154,13 +157,13 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
       // Further such lookups must not keep an open waiting.
       is_cached = replies_.record_revalidation(child->inode_id);
     }
-    reply.attribute_timeout = choose_attribute_timeout(request, *child, lease_timeout);
+    reply.attribute_timeout = coherence_.choose_attribute_timeout(request, *child, lease_timeout);
   }
   if (request.kind != RequestKind::kListing) {
     replies_.record_reply(request, parent_id, child ? child->inode_id : 0, has_changed);
   }
   if (request.kind == RequestKind::kMutation) {
-    record_implicit_change(request, parent_id);
+    coherence_.record_implicit_change(request, parent_id);
   }
   max_entry_timeout_ = std::max(max_entry_timeout_, lease_timeout);
   if (is_cached) {
@@ -172,22 +175,23 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
 }
 
 // The kernel drops an entry whose old dentry it cannot move, so that is left to a LOOKUP.
-std::optional<EntryReply> Coherence::make_listed_entry(const Request& request,
-                                                       client::Operation& operation,
-                                                       InodeId directory_id,
-                                                       const client::EntryView& entry) {
+std::optional<EntryReply> NameCoherence::make_listed_entry(const Request& request,
+                                                           client::Operation& operation,
+                                                           InodeId directory_id,
+                                                           const client::EntryView& entry) {
   const std::optional<client::InodeView> child = operation.peek_attributes(entry.child_id);
   if (!child || operation.has_listed_snapshot() || entry.child_id == root_id_ ||
       !replies_.find_unlinking_threads(request, entry.child_id).empty() ||
-      inodes_.has_other_parent(entry.child_id, directory_id) || would_resize(*child) ||
-      may_lack_links(*child)) {
+      inodes_.has_other_parent(entry.child_id, directory_id) || coherence_.would_resize(*child) ||
+      coherence_.may_lack_links(*child)) {
     return std::nullopt;
   }
   return make_entry(request, directory_id, entry.name, child);
 }
 
-void Coherence::record_removal(const Request& request, InodeId parent_id, std::string_view name) {
-  record_implicit_change(request, parent_id);
+void NameCoherence::record_removal(const Request& request, InodeId parent_id,
+                                   std::string_view name) {
+  coherence_.record_implicit_change(request, parent_id);
   record_replaced_dentry(parent_id, name);
   const InodeId child_id = inodes_.remove_name(parent_id, name);
   replies_.record_unlink(request.thread_id, child_id);
@@ -195,9 +199,9 @@ void Coherence::record_removal(const Request& request, InodeId parent_id, std::s
   invalidate_misapplied_inodes(request);
 }
 
-void Coherence::record_rename(const Request& request, InodeId source_parent_id,
-                              std::string_view source_name, InodeId target_parent_id,
-                              std::string_view target_name, bool is_exchange) {
+void NameCoherence::record_rename(const Request& request, InodeId source_parent_id,
+                                  std::string_view source_name, InodeId target_parent_id,
+                                  std::string_view target_name, bool is_exchange) {
   record_replaced_dentry(source_parent_id, source_name);
   record_replaced_dentry(target_parent_id, target_name);
   const auto [source_id, target_id] =
@@ -205,10 +209,10 @@ void Coherence::record_rename(const Request& request, InodeId source_parent_id,
   if (target_id != 0 && !is_exchange) {
     replies_.record_unlink(request.thread_id, target_id);
   }
-  record_implicit_change(request, source_parent_id);
-  record_implicit_change(request, target_parent_id);
+  coherence_.record_implicit_change(request, source_parent_id);
+  coherence_.record_implicit_change(request, target_parent_id);
   for (const InodeId child_id : {source_id, target_id}) {
-    record_implicit_change(request, child_id);
+    coherence_.record_implicit_change(request, child_id);
     record_link_change(child_id);
   }
   invalidate_misapplied_inodes(request);
@@ -217,7 +221,8 @@ void Coherence::record_rename(const Request& request, InodeId source_parent_id,
   const auto expire_moved_name = [&](InodeId old_parent_id, InodeId new_parent_id,
                                      std::string_view new_name) {
     const KernelInode* old_parent = inodes_.find_inode(old_parent_id);
-    if ((old_parent != nullptr && is_invalidating(*old_parent)) || is_fenced(old_parent_id)) {
+    if ((old_parent != nullptr && coherence_.is_invalidating(*old_parent)) ||
+        is_fenced(old_parent_id)) {
       fence_directory(new_parent_id, {std::string(new_name)});
     }
   };
@@ -229,7 +234,7 @@ void Coherence::record_rename(const Request& request, InodeId source_parent_id,
 
 // A GETATTR for a fenced directory may also come from the holder of the lock that the expiry needs.
 // So only path walks wait, at most until the stale dentries have timed out.
-Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
+Result<void> NameCoherence::pass_fence(Request& request, InodeId directory_id) {
   if (!is_fenced(directory_id)) {
     return {};
   }
@@ -260,18 +265,18 @@ Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
 }
 
 // The attributes of the directory must be invalid in the kernel.
-void Coherence::raise_fence(InodeId directory_id) {
+void NameCoherence::raise_fence(InodeId directory_id) {
   requests_.begin_activity(directory_id);
   Fences& fences = fences_[directory_id];
   ++fences.fence_count;
   start_fence_timeout(fences);
 }
 
-void Coherence::start_fence_timeout(Fences& fences) const {
+void NameCoherence::start_fence_timeout(Fences& fences) const {
   fences.fence_end_time = requests_.get_poll_clock() + max_entry_timeout_ + kFenceMargin;
 }
 
-void Coherence::lower_fence(InodeId directory_id) {
+void NameCoherence::lower_fence(InodeId directory_id) {
   if (--fences_.at(directory_id).fence_count == 0) {
     fences_.erase(directory_id);
   }
@@ -281,7 +286,7 @@ void Coherence::lower_fence(InodeId directory_id) {
 
 // Expires `names` and every valid name behind a fence, and stops caching new ones. So a system call
 // that one fence restarts does not meet a second one, for which it could not be restarted again.
-void Coherence::fence_directory(InodeId directory_id, std::vector<std::string> names) {
+void NameCoherence::fence_directory(InodeId directory_id, std::vector<std::string> names) {
   PROBE("fuse.name_fence");
   const TimePoint now = runtime_.get_time();
   absl::erase_if(contention_end_times_, [&](const auto& entry) { return entry.second <= now; });
@@ -314,7 +319,7 @@ void Coherence::fence_directory(InodeId directory_id, std::vector<std::string> n
 
 // may_linkat uses the kernel's mode even while it is invalid, so the next path walk must update it.
 // No name is stale, so a walk waits at the fence for at most kFenceMargin.
-void Coherence::record_cleared_mode_bits(InodeId inode_id) {
+void NameCoherence::record_cleared_mode_bits(InodeId inode_id) {
   replies_.invalidate_attributes(inode_id);
   NamesByDirectory names;
   if (inodes_.find_inode(inode_id) != nullptr) {
@@ -339,25 +344,25 @@ void Coherence::record_cleared_mode_bits(InodeId inode_id) {
 // notification that drops them names no inode, and could hit a new directory of the same name. A
 // lookup cannot: the kernel drops the old dentry with its subtree when the result differs. It needs
 // leases on the path, so it is made only if the cheaper request has had no effect.
-void Coherence::release_orphan(InodeId inode_id) {
+void NameCoherence::release_orphan(InodeId inode_id) {
   KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode == nullptr) {
     return;
   }
   if (!inode->is_directory) {
     inodes_.release_file(inode_id);
-    context_.post_task([this] { evict_unused_entries(); });
+    post_task([this] { evict_unused_entries(); });
   } else if (++inode->orphan_report_count == 1) {
     kernel_.release_inodes({{.inode_id = inode_id}});
   } else if (inode->orphan_report_count == 2) {
     orphan_ids_.push_back(inode_id);
     if (orphan_ids_.size() == 1) {
-      context_.post_task([this] { look_up_next_orphan(); });
+      post_task([this] { look_up_next_orphan(); });
     }
   }
 }
 
-void Coherence::look_up_next_orphan() {
+void NameCoherence::look_up_next_orphan() {
   for (; !orphan_ids_.empty(); orphan_ids_.pop_front()) {
     if (std::optional<std::string> path = inodes_.find_path(orphan_ids_.front())) {
       PROBE("fuse.orphan_looked_up");
@@ -372,7 +377,7 @@ void Coherence::look_up_next_orphan() {
 }
 
 // Nothing waits for these effects. They bound the memory, and let the servers free removed files.
-void Coherence::evict_unused_entries() {
+void NameCoherence::evict_unused_entries() {
   if (std::vector<UnusedInode> inodes = inodes_.take_unused_inodes(); !inodes.empty()) {
     kernel_.release_inodes(std::move(inodes));
   }
@@ -382,7 +387,7 @@ void Coherence::evict_unused_entries() {
   }
 }
 
-Result<void> Coherence::restart_truncating_open(Request& request, InodeId inode_id) {
+Result<void> NameCoherence::restart_truncating_open(Request& request, InodeId inode_id) {
   ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
   if (!claim_restart(request, call.registers)) {
     return {};
@@ -392,7 +397,7 @@ Result<void> Coherence::restart_truncating_open(Request& request, InodeId inode_
                     inode_id);
 }
 
-void Coherence::record_restart(Request& request) {
+void NameCoherence::record_restart(Request& request) {
   if (request.restarts_call) {
     fence_placeholders(request);
     restarted_calls_.try_emplace(request.thread_id, kUnreadRegisters);

@@ -29,8 +29,8 @@ Result<bool> may_have_name(client::Operation& operation, InodeId directory_id) {
 
 }  // namespace
 
-Result<bool> Coherence::check_dentry(Request& request, client::Operation& operation,
-                                     const client::ChangedEntry& entry) {
+Result<bool> NameCoherence::check_dentry(Request& request, client::Operation& operation,
+                                         const client::ChangedEntry& entry) {
   const InodeId child_id = entry.child ? entry.child->inode_id : 0;
   bool is_outdated = inodes_.get_dentry_child(entry.parent_id, entry.name) != child_id;
   for (const RecalledNames::iterator recalled : find_recalled_names(entry.parent_id, entry.name)) {
@@ -63,8 +63,8 @@ Result<bool> Coherence::check_dentry(Request& request, client::Operation& operat
 }
 
 // The restart finds no name with a timeout, and gets a placeholder for a new directory.
-tl::unexpected<Error> Coherence::restart_entry_change(Request& request,
-                                                      const client::ChangedEntry& entry) {
+tl::unexpected<Error> NameCoherence::restart_entry_change(Request& request,
+                                                          const client::ChangedEntry& entry) {
   ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
   PROBE("fuse.outdated_dentry_restarted_call");
   claim_restart(request, call.registers);
@@ -78,12 +78,12 @@ tl::unexpected<Error> Coherence::restart_entry_change(Request& request,
 
 // The kernel updates the link count and change time of the wrong inode. It uses its link count even
 // while the attributes are invalid, so the names expire too, once the thread has run.
-void Coherence::invalidate_misapplied_inodes(const Request& request) {
+void NameCoherence::invalidate_misapplied_inodes(const Request& request) {
   for (const InodeId inode_id : request.misapplied_inode_ids) {
     if (inodes_.find_inode(inode_id) != nullptr) {
       replies_.invalidate_attributes(inode_id);
-      context_.post_task([this, inode_id] {
-        start_invalidation({make_key_range(inode_id, kAccessPosition)}, [] {});
+      post_task([this, inode_id] {
+        coherence_.start_invalidation({make_key_range(inode_id, kAccessPosition)}, [] {});
       });
     }
   }

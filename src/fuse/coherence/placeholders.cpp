@@ -16,8 +16,8 @@
 namespace epochfs::fuse {
 
 // Returns the task to run once the daemon has held the lock of the directory.
-Task Coherence::track_recalled_names(InodeId directory_id, const std::vector<std::string>& names,
-                                     bool has_timeout) {
+Task NameCoherence::track_recalled_names(InodeId directory_id,
+                                         const std::vector<std::string>& names, bool has_timeout) {
   std::vector<decltype(recalled_name_keys_)::iterator> keys;
   for (const std::string& name : names) {
     if (const InodeId child_id = inodes_.get_dentry_child(directory_id, name); child_id != 0) {
@@ -37,7 +37,7 @@ Task Coherence::track_recalled_names(InodeId directory_id, const std::vector<std
   };
 }
 
-std::vector<Coherence::RecalledNames::iterator> Coherence::find_recalled_names(
+std::vector<NameCoherence::RecalledNames::iterator> NameCoherence::find_recalled_names(
     InodeId parent_id, std::string_view name) const {
   std::vector<RecalledNames::iterator> entries;
   const auto [begin, end] = recalled_name_keys_.equal_range({parent_id, get_entry_position(name)});
@@ -50,14 +50,14 @@ std::vector<Coherence::RecalledNames::iterator> Coherence::find_recalled_names(
 }
 
 // The kernel applies the reply before it releases the directory's lock.
-void Coherence::record_replaced_dentry(InodeId parent_id, std::string_view name) {
+void NameCoherence::record_replaced_dentry(InodeId parent_id, std::string_view name) {
   for (const RecalledNames::iterator recalled : find_recalled_names(parent_id, name)) {
     recalled->second.is_replaced = true;
   }
 }
 
 // At most one job waits for each directory, because its lock can stay held for long.
-void Coherence::run_after_directory_lock(InodeId directory_id, std::vector<Task> tasks) {
+void NameCoherence::run_after_directory_lock(InodeId directory_id, std::vector<Task> tasks) {
   if (const auto [queue, is_new] = lock_queues_.try_emplace(directory_id); !is_new) {
     queue->second.insert(queue->second.end(), tasks.begin(), tasks.end());
     return;
@@ -71,9 +71,9 @@ void Coherence::run_after_directory_lock(InodeId directory_id, std::vector<Task>
 }
 
 // Whether the request may come from a rename whose source is a former name of `child`.
-Result<bool> Coherence::needs_placeholder(Request& request, client::Operation& operation,
-                                          InodeId parent_id, std::string_view name,
-                                          const client::InodeView& child) {
+Result<bool> NameCoherence::needs_placeholder(Request& request, client::Operation& operation,
+                                              InodeId parent_id, std::string_view name,
+                                              const client::InodeView& child) {
   if (!options_.has_open_requests) {
     return false;  // The mount is read-only.
   }
@@ -106,8 +106,8 @@ Result<bool> Coherence::needs_placeholder(Request& request, client::Operation& o
   return is_needed;
 }
 
-EntryReply Coherence::substitute_entry(InodeId parent_id, std::string_view name,
-                                       const client::InodeView& child, bool is_readable) {
+EntryReply NameCoherence::substitute_entry(InodeId parent_id, std::string_view name,
+                                           const client::InodeView& child, bool is_readable) {
   PROBE("fuse.placeholder");
   inodes_.record_name(parent_id, name, child.inode_id, /*is_valid=*/false,
                       /*is_placeholder=*/true);
@@ -117,7 +117,7 @@ EntryReply Coherence::substitute_entry(InodeId parent_id, std::string_view name,
   return make_placeholder(child, is_readable);
 }
 
-EntryReply Coherence::make_placeholder(client::InodeView child, bool is_readable) {
+EntryReply NameCoherence::make_placeholder(client::InodeView child, bool is_readable) {
   // A shard allocates its ids in ascending order, and so never reaches these.
   const InodeId placeholder_id =
       make_id(get_shard_id(child.inode_id) + 1, 0) - requests_.allocate_sequence();
@@ -129,14 +129,14 @@ EntryReply Coherence::make_placeholder(client::InodeView child, bool is_readable
   return {.child = child};
 }
 
-InodeId Coherence::resolve_placeholder(InodeId inode_id) const {
+InodeId NameCoherence::resolve_placeholder(InodeId inode_id) const {
   const auto placeholder = readable_placeholders_.find(inode_id);
   return placeholder == readable_placeholders_.end() ? inode_id : placeholder->second.inode_id;
 }
 
 // The call of the thread restarts, and must not get a second placeholder. So its path walk waits
 // until the old name is no longer in use.
-void Coherence::fence_placeholders(Request& request) {
+void NameCoherence::fence_placeholders(Request& request) {
   for (auto& entry : recalled_names_) {
     RecalledName& recalled = entry.second;
     std::erase_if(recalled.placeholder_lookups, [&](const auto& lookup) {
@@ -156,7 +156,7 @@ void Coherence::fence_placeholders(Request& request) {
 }
 
 // The kernel may have moved a placeholder instead, and updated its link count and change time.
-void Coherence::record_link_change(InodeId inode_id) {
+void NameCoherence::record_link_change(InodeId inode_id) {
   if (substituted_ids_.contains(inode_id)) {
     replies_.invalidate_attributes(inode_id);
     inodes_.mark_parent_unknown(inode_id);
@@ -164,15 +164,15 @@ void Coherence::record_link_change(InodeId inode_id) {
 }
 
 // With a recalled name or a placeholder, the kernel may have locked another inode.
-void Coherence::record_locked_entry(const Request& request, InodeId parent_id,
-                                    std::string_view name) {
+void NameCoherence::record_locked_entry(const Request& request, InodeId parent_id,
+                                        std::string_view name) {
   if (const InodeId child_id = inodes_.get_dentry_child(parent_id, name);
       !substituted_ids_.contains(child_id) && find_recalled_names(parent_id, name).empty()) {
-    record_locked_file(request, child_id);
+    coherence_.record_locked_file(request, child_id);
   }
 }
 
-void Coherence::forget_placeholder(InodeId placeholder_id) {
+void NameCoherence::forget_placeholder(InodeId placeholder_id) {
   client_->drop_references(readable_placeholders_.extract(placeholder_id).mapped().inode_id, 1);
 }
 

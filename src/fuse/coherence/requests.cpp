@@ -58,7 +58,7 @@ void RequestTracker::track_request(Request& request) {
 }
 
 void RequestTracker::finish_request(Request& request, std::errc code) {
-  coherence_.record_restart(request);
+  names_.record_restart(request);
   if (request.kind == RequestKind::kMutation && !replies_.has_reply(request.thread_id)) {
     if (request.is_truncation) {
       coherence_.record_failed_truncation(request);
@@ -166,7 +166,7 @@ void RequestTracker::update_activity(InodeId inode_id) {
   resume_requests(activity.waiters);
   const Refresh& refresh = coherence_.get_refresh(inode_id);
   if (activity.held_requests.empty() && refresh.call_count == 0 && !refresh.is_raising_size &&
-      !coherence_.has_page_job(inode_id) && !coherence_.is_fenced(inode_id) &&
+      !coherence_.has_page_job(inode_id) && !names_.is_fenced(inode_id) &&
       !coherence_.has_erased_page(inode_id)) {
     activities_.erase(inode_id);
     coherence_.forget_refresh(inode_id);

@@ -176,7 +176,7 @@ void WatchUpdater::start_watcher_wait(Request& request, const NamesByDirectory& 
   }
   for (const auto& [directory_id, names] : changed_names) {
     watcher_wait_locks_.emplace(request.arrival_sequence, directory_id);
-    coherence_.fence_directory(directory_id, names);
+    names_.fence_directory(directory_id, names);
   }
 }
 

@@ -29,6 +29,7 @@ Result<void> reply_with_entry(const FuseRequest& request, const EntryName& entry
   const fuse_entry_param parameters =
       prepare_entry_reply(request, get_adapter(request.handle)
                                        .get_coherence()
+                                       .get_names()
                                        .make_entry(request, entry.parent_id, entry.name, child));
   fuse_reply_entry(request.handle, &parameters);
   return {};
@@ -38,7 +39,8 @@ Result<void> reply_with_entry(const FuseRequest& request, const EntryName& entry
 Result<void> recheck_entry(FuseRequest& request, client::Operation& operation,
                            const client::ChangedEntry& entry) {
   Coherence& coherence = get_adapter(request.handle).get_coherence();
-  ASSIGN_OR_RETURN(const bool is_replaced, coherence.check_dentry(request, operation, entry));
+  ASSIGN_OR_RETURN(const bool is_replaced,
+                   coherence.get_names().check_dentry(request, operation, entry));
   if (!entry.child) {
     return {};
   }
@@ -118,7 +120,7 @@ Result<void> reply_to_earlier_link(InodeId inode_id, const EntryName& entry, Fus
   Coherence& coherence = get_adapter(request.handle).get_coherence();
   RETURN_IF_ERROR(coherence.confirm_size(request, operation, inode_id));
   ASSIGN_OR_RETURN(const client::InodeView child, operation.get_access_attributes(inode_id));
-  EntryReply reply = coherence.make_entry(request, entry.parent_id, entry.name, child);
+  EntryReply reply = coherence.get_names().make_entry(request, entry.parent_id, entry.name, child);
   reply.entry_timeout = Duration::zero();
   const fuse_entry_param parameters = prepare_entry_reply(request, reply);
   fuse_reply_entry(request.handle, &parameters);
@@ -186,10 +188,10 @@ void handle_removal(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
         RETURN_IF_ERROR(coherence.get_replies().prepare_removal(request, operation, entry.parent_id,
                                                                 entry.name));
         RETURN_IF_ERROR((operation.*Remove)(entry.parent_id, entry.name));
-        coherence.record_removal(request, entry.parent_id, entry.name);
+        coherence.get_names().record_removal(request, entry.parent_id, entry.name);
         return reply_with_success(request);
       });
-  adapter.get_coherence().record_locked_entry(*removal_request, parent_id, name);
+  adapter.get_coherence().get_names().record_locked_entry(*removal_request, parent_id, name);
   adapter.get_runner().run_request(removal_request);
 }
 
@@ -208,8 +210,8 @@ Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
   RETURN_IF_ERROR(
       operation.rename_entry(source.parent_id, source.name, target.parent_id, target.name, mode));
   request.reply_to_signal = [=, &coherence, &request] {
-    coherence.record_rename(request, source.parent_id, source.name, target.parent_id, target.name,
-                            mode == client::RenameMode::kExchange);
+    coherence.get_names().record_rename(request, source.parent_id, source.name, target.parent_id,
+                                        target.name, mode == client::RenameMode::kExchange);
     fuse_reply_err(request.handle, 0);
   };
   const auto reply = [](FuseRequest& current, client::Operation&) {
@@ -245,8 +247,10 @@ void handle_rename(fuse_req_t handle, fuse_ino_t source_parent_id, const char* s
                 ? kAllKeys
                 : adapter.get_coherence().get_range_below_name(source_parent_id, source_name);
   }
-  adapter.get_coherence().record_locked_entry(*rename_request, source_parent_id, source_name);
-  adapter.get_coherence().record_locked_entry(*rename_request, target_parent_id, target_name);
+  adapter.get_coherence().get_names().record_locked_entry(*rename_request, source_parent_id,
+                                                          source_name);
+  adapter.get_coherence().get_names().record_locked_entry(*rename_request, target_parent_id,
+                                                          target_name);
   adapter.run_after_write_back(range, rename_request);
 }
 

@@ -47,7 +47,7 @@ class ListingBuilder {
     if (has_attributes_ && entry.position >= kFirstEntryPosition) {
       Coherence& coherence = get_adapter(request_.handle).get_coherence();
       if (const auto reply =
-              coherence.make_listed_entry(request_, operation_, directory_id_, entry)) {
+              coherence.get_names().make_listed_entry(request_, operation_, directory_id_, entry)) {
         parameters = prepare_entry_reply(request_, *reply);
       }
     }
@@ -189,9 +189,10 @@ Result<void> look_up_handle(InodeId inode_id, bool is_parent_lookup, FuseRequest
     }
     inode_id = access->parent_ids(0);
   }
-  ASSIGN_OR_RETURN(
-      const EntryReply reply,
-      get_adapter(request.handle).get_coherence().look_up_inode(request, operation, inode_id));
+  ASSIGN_OR_RETURN(const EntryReply reply, get_adapter(request.handle)
+                                               .get_coherence()
+                                               .get_names()
+                                               .look_up_inode(request, operation, inode_id));
   const fuse_entry_param entry = prepare_entry_reply(request, reply);
   fuse_reply_entry(request.handle, &entry);
   return {};
@@ -224,14 +225,14 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
                 coherence.get_watches().look_up_temporary_name(request, name)) {
           return reply_to_temporary_name(request, *inode_id);
         }
-        RETURN_IF_ERROR(
-            recheck_access(request, operation, coherence.resolve_placeholder(parent_id), X_OK));
+        RETURN_IF_ERROR(recheck_access(request, operation,
+                                       coherence.get_names().resolve_placeholder(parent_id), X_OK));
         RETURN_IF_ERROR(recheck_lookup_path(request, operation, parent_id, name));
         const bool is_unchecked = has_unchecked_path(request, parent_id);
         const InodeId old_child_id =
             is_unchecked ? coherence.get_inodes().get_dentry_child(parent_id, name) : 0;
         ASSIGN_OR_RETURN(EntryReply reply,
-                         coherence.look_up_entry(request, operation, parent_id, name));
+                         coherence.get_names().look_up_entry(request, operation, parent_id, name));
         if (is_unchecked) {
           reply.attribute_timeout = Duration::zero();  // The next GETATTR checks the path.
         }
@@ -255,7 +256,8 @@ void handle_batch_forget(fuse_req_t handle, size_t count, fuse_forget_data* item
 }
 
 void handle_readlink(fuse_req_t handle, fuse_ino_t node_id) {
-  const InodeId inode_id = get_adapter(handle).get_coherence().resolve_placeholder(node_id);
+  const InodeId inode_id =
+      get_adapter(handle).get_coherence().get_names().resolve_placeholder(node_id);
   get_adapter(handle).run_request(
       handle, [inode_id](FuseRequest& request, client::Operation& operation) -> Result<void> {
         ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
