@@ -90,8 +90,8 @@ class RecallOrder : public testing::Test {
     const RequestPointer request = start_request(kOtherThreadId);
     for (Duration duration{}; duration < 3s; duration += 2ms) {
       if (writer_.run_attempt([&](client::Operation& operation) {
-            return coherence_.get_attributes(*request, operation, directory_id_,
-                                             /*has_file_handle=*/false);
+            return coherence_.get_attributes().get_attributes(*request, operation, directory_id_,
+                                                              /*has_file_handle=*/false);
           })) {
         return true;
       }

@@ -182,8 +182,9 @@ TEST_F(EventOrder, APageJobStopsWaitingForATruncationWhenTheReservationEnds) {
 TEST_F(EventOrder, AFillAfterATruncationWaitsForTheNewSizeWhileAnEarlierRefreshHasNotReturned) {
   const auto send_getattr = [&](pid_t thread_id) {
     return writer_.run_attempt([&](client::Operation& operation) {
-      return coherence_.get_attributes(*start_request(thread_id), operation, file_id_,
-                                       /*has_file_handle=*/true);
+      return coherence_.get_attributes().get_attributes(*start_request(thread_id), operation,
+                                                        file_id_,
+                                                        /*has_file_handle=*/true);
     });
   };
   const auto answer_refresh = [&] {
@@ -213,7 +214,8 @@ TEST_F(EventOrder, AFillAfterATruncationWaitsForTheNewSizeWhileAnEarlierRefreshH
 TEST_F(EventOrder, NoReaderReceivesTheSmallerSizeOfAnUnreachableFile) {
   const auto send_getattr = [&](Request& request) {
     return writer_.run_attempt([&](client::Operation& operation) {
-      return coherence_.get_attributes(request, operation, file_id_, /*has_file_handle=*/true);
+      return coherence_.get_attributes().get_attributes(request, operation, file_id_,
+                                                        /*has_file_handle=*/true);
     });
   };
   coherence_.get_inodes().find_inode(file_id_)->reported.size_bytes = 4 * kKiB;

@@ -65,14 +65,14 @@ Result<bool> Coherence::admit_announcement(Request& request, client::Operation& 
     return prepare_announced_write(request, operation, inode_id);
   }
   // A fallocate through a direct handle, or an unknown call.
-  RETURN_IF_ERROR(confirm_size(request, operation, inode_id));
+  RETURN_IF_ERROR(attributes_.confirm_size(request, operation, inode_id));
   record_announcement(request, inode_id, inode->reported.size_bytes);
   return true;
 }
 
 bool Coherence::is_ready_for_write(client::Operation& operation, InodeId inode_id) {
   const std::optional<client::InodeView> view = operation.peek_attributes(inode_id);
-  if (!view || !view->is_status_leased || would_resize(*view) ||
+  if (!view || !view->is_status_leased || attributes_.would_resize(*view) ||
       find_refresh_resize(inode_id) != nullptr) {
     return false;
   }
@@ -141,15 +141,16 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
       request.needs_current_offset ||
       append_states_[inode_id].reader_thread_id.value_or(request.thread_id) != request.thread_id;
   if (const AppendState& state = append_states_[inode_id];
-      is_append && would_resize(view) && state.raise_sequence == 0 && !state.has_size_waiter &&
-      !may_have_readers && !is_raising_size(inode_id) && !may_have_pages(inode_id) &&
-      !requests_.has_held_request(
-          inode_id, [](const Request& other) { return other.kind == RequestKind::kPageFill; })) {
+      is_append && attributes_.would_resize(view) && state.raise_sequence == 0 &&
+      !state.has_size_waiter && !may_have_readers && !attributes_.is_raising_size(inode_id) &&
+      !may_have_pages(inode_id) && !requests_.has_held_request(inode_id, [](const Request& other) {
+        return other.kind == RequestKind::kPageFill;
+      })) {
     record_size(inode, view.get_size_bytes());
     record_announcement(request, inode_id, inode.min_size_bytes, /*is_misplaced=*/true);
     return true;
   }
-  RETURN_IF_ERROR(confirm_size(request, operation, inode_id));
+  RETURN_IF_ERROR(attributes_.confirm_size(request, operation, inode_id));
   AppendState& state = append_states_[inode_id];
   request.may_be_misplaced |= state.raise_sequence != 0 &&
                               request.data_change != DataChange::kAtOffset &&

@@ -15,6 +15,7 @@ class RequestTracker;
 class ReplyTracker;
 class WatchUpdater;
 class NameCoherence;
+class AttributeCoherence;
 class Coherence;
 
 struct CoherenceOptions {
@@ -43,6 +44,7 @@ struct CoherenceContext {
   ReplyTracker& replies_;
   WatchUpdater& watches_;
   NameCoherence& names_;
+  AttributeCoherence& attributes_;
   Coherence& coherence_;
 };
 

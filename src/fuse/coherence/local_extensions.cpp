@@ -17,7 +17,7 @@ Result<std::optional<uint64_t>> Coherence::follow_local_extension(Request& reque
   // has_unapplied_extension covers a direct write.
   if (entry == locked_resizes_.end() || entry->second.kind == RequestKind::kDirectWrite ||
       entry->second.size_bytes != size_bytes || entry->second.stored_size_bytes == size_bytes ||
-      !is_file_open(inode_id)) {
+      !attributes_.is_file_open(inode_id)) {
     return std::nullopt;
   }
   const Resize& resize = entry->second;
@@ -30,7 +30,8 @@ Result<std::optional<uint64_t>> Coherence::follow_local_extension(Request& reque
     return request.awaited_size_bytes;
   }
   request.awaited_size_bytes = size_bytes;
-  if (is_raising_size(inode_id) || requests_.has_held_request(inode_id, [&](const Request& other) {
+  if (attributes_.is_raising_size(inode_id) ||
+      requests_.has_held_request(inode_id, [&](const Request& other) {
         return other.is_truncation && belongs_to_resize(other);
       })) {
     return requests_.wait_for_activity(request, inode_id);
@@ -44,16 +45,17 @@ Result<std::optional<uint64_t>> Coherence::follow_local_extension(Request& reque
     return std::nullopt;
   }
   PROBE("fuse.stat_raises_size");
-  raise_size(inode_id, size_bytes, [this, inode_id, size_bytes, sequence = resize.sequence] {
-    if (const auto current = locked_resizes_.find(inode_id);
-        current != locked_resizes_.end() && current->second.sequence == sequence) {
-      current->second.stored_size_bytes = size_bytes;
-    }
-    for (const RequestPointer& waiter : requests_.get_activity_waiters(inode_id)) {
-      waiter->has_awaited_size |=
-          waiter->awaited_size_bytes != 0 && waiter->awaited_size_bytes <= size_bytes;
-    }
-  });
+  attributes_.raise_size(
+      inode_id, size_bytes, [this, inode_id, size_bytes, sequence = resize.sequence] {
+        if (const auto current = locked_resizes_.find(inode_id);
+            current != locked_resizes_.end() && current->second.sequence == sequence) {
+          current->second.stored_size_bytes = size_bytes;
+        }
+        for (const RequestPointer& waiter : requests_.get_activity_waiters(inode_id)) {
+          waiter->has_awaited_size |=
+              waiter->awaited_size_bytes != 0 && waiter->awaited_size_bytes <= size_bytes;
+        }
+      });
   return requests_.wait_for_activity(request, inode_id);
 }
 

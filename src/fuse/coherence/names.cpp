@@ -33,7 +33,7 @@ Result<EntryReply> NameCoherence::look_up_entry(Request& request, client::Operat
   const InodeId old_directory_id = start_revalidation(request, parent_id, name);
   operation.set_status_lease_optional(true);
   Result<client::InodeView> child = operation.look_up_entry(directory_id, name);
-  if (child && !child->is_status_leased && coherence_.is_size_in_use(child->inode_id)) {
+  if (child && !child->is_status_leased && attributes_.is_size_in_use(child->inode_id)) {
     operation.set_status_lease_optional(false);
     child = operation.look_up_entry(directory_id, name);
   }
@@ -64,9 +64,9 @@ Result<EntryReply> NameCoherence::look_up_entry(Request& request, client::Operat
   if (!child) {
     return make_entry(request, parent_id, name, std::nullopt);
   }
-  RETURN_IF_ERROR(coherence_.confirm_size(request, operation, child->inode_id));
-  RETURN_IF_ERROR(coherence_.confirm_found_owner(request, *child));
-  RETURN_IF_ERROR(coherence_.confirm_link_count(request, *child));
+  RETURN_IF_ERROR(attributes_.confirm_size(request, operation, child->inode_id));
+  RETURN_IF_ERROR(attributes_.confirm_found_owner(request, *child));
+  RETURN_IF_ERROR(attributes_.confirm_link_count(request, *child));
   ASSIGN_OR_RETURN(const bool is_ambiguous,
                    needs_placeholder(request, operation, parent_id, name, *child));
   if (is_ambiguous) {
@@ -107,7 +107,7 @@ KernelInode& NameCoherence::record_lookup(const client::InodeView& view) {
   if (inode.lookup_count == 1) {
     client_->add_reference(view.inode_id);
   }
-  coherence_.record_attributes(inode, view);
+  attributes_.record_attributes(inode, view);
   return inode;
 }
 
@@ -121,12 +121,12 @@ Result<EntryReply> NameCoherence::look_up_inode(Request& request, client::Operat
   if (view.access->parent_ids().empty() && inode_id != kRootInodeId) {
     return make_error(std::errc{ESTALE}, "inode_id={} was removed", inode_id);
   }
-  RETURN_IF_ERROR(coherence_.confirm_size(request, operation, inode_id));
+  RETURN_IF_ERROR(attributes_.confirm_size(request, operation, inode_id));
   const bool drops_pages = would_drop_pages(record_lookup(view), view);
   replies_.record_reply(request, 0, inode_id, drops_pages);
   return EntryReply{
       .child = view,
-      .attribute_timeout = coherence_.choose_attribute_timeout(request, view, Duration::zero())};
+      .attribute_timeout = attributes_.choose_attribute_timeout(request, view, Duration::zero())};
 }
 
 EntryReply NameCoherence::make_entry(const Request& request, InodeId parent_id,
@@ -135,7 +135,7 @@ EntryReply NameCoherence::make_entry(const Request& request, InodeId parent_id,
   const Duration lease_timeout = coherence_.begin_lease_timeout();
   const auto contention_end_time = contention_end_times_.find(parent_id);
   bool is_cached = lease_timeout > Duration::zero() &&
-                   !coherence_.has_uncertain_access(parent_id) &&
+                   !attributes_.has_uncertain_access(parent_id) &&
                    (contention_end_time == contention_end_times_.end() ||
                     contention_end_time->second <= runtime_.get_time());
   EntryReply reply{.child = child};
@@ -148,7 +148,7 @@ EntryReply NameCoherence::make_entry(const Request& request, InodeId parent_id,
     // This reply may overtake an earlier one, and then applies its change.
     const bool may_apply_change = has_changed || replies_.has_page_dropping_reply(child->inode_id);
     const bool may_drop_pages =
-        inode.open_count != 0 || (may_apply_change && (coherence_.may_be_open(inode) ||
+        inode.open_count != 0 || (may_apply_change && (attributes_.may_be_open(inode) ||
                                                        coherence_.may_have_pages(child->inode_id)));
     if (request.kind == RequestKind::kOther && inode.lookup_count != 1 && may_drop_pages) {
       is_cached = false;
@@ -157,13 +157,13 @@ EntryReply NameCoherence::make_entry(const Request& request, InodeId parent_id,
       // Further such lookups must not keep an open waiting.
       is_cached = replies_.record_revalidation(child->inode_id);
     }
-    reply.attribute_timeout = coherence_.choose_attribute_timeout(request, *child, lease_timeout);
+    reply.attribute_timeout = attributes_.choose_attribute_timeout(request, *child, lease_timeout);
   }
   if (request.kind != RequestKind::kListing) {
     replies_.record_reply(request, parent_id, child ? child->inode_id : 0, has_changed);
   }
   if (request.kind == RequestKind::kMutation) {
-    coherence_.record_implicit_change(request, parent_id);
+    attributes_.record_implicit_change(request, parent_id);
   }
   max_entry_timeout_ = std::max(max_entry_timeout_, lease_timeout);
   if (is_cached) {
@@ -182,8 +182,8 @@ std::optional<EntryReply> NameCoherence::make_listed_entry(const Request& reques
   const std::optional<client::InodeView> child = operation.peek_attributes(entry.child_id);
   if (!child || operation.has_listed_snapshot() || entry.child_id == root_id_ ||
       !replies_.find_unlinking_threads(request, entry.child_id).empty() ||
-      inodes_.has_other_parent(entry.child_id, directory_id) || coherence_.would_resize(*child) ||
-      coherence_.may_lack_links(*child)) {
+      inodes_.has_other_parent(entry.child_id, directory_id) || attributes_.would_resize(*child) ||
+      attributes_.may_lack_links(*child)) {
     return std::nullopt;
   }
   return make_entry(request, directory_id, entry.name, child);
@@ -191,7 +191,7 @@ std::optional<EntryReply> NameCoherence::make_listed_entry(const Request& reques
 
 void NameCoherence::record_removal(const Request& request, InodeId parent_id,
                                    std::string_view name) {
-  coherence_.record_implicit_change(request, parent_id);
+  attributes_.record_implicit_change(request, parent_id);
   record_replaced_dentry(parent_id, name);
   const InodeId child_id = inodes_.remove_name(parent_id, name);
   replies_.record_unlink(request.thread_id, child_id);
@@ -209,10 +209,10 @@ void NameCoherence::record_rename(const Request& request, InodeId source_parent_
   if (target_id != 0 && !is_exchange) {
     replies_.record_unlink(request.thread_id, target_id);
   }
-  coherence_.record_implicit_change(request, source_parent_id);
-  coherence_.record_implicit_change(request, target_parent_id);
+  attributes_.record_implicit_change(request, source_parent_id);
+  attributes_.record_implicit_change(request, target_parent_id);
   for (const InodeId child_id : {source_id, target_id}) {
-    coherence_.record_implicit_change(request, child_id);
+    attributes_.record_implicit_change(request, child_id);
     record_link_change(child_id);
   }
   invalidate_misapplied_inodes(request);

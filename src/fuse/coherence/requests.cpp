@@ -164,12 +164,12 @@ void RequestTracker::schedule_poll() {
 void RequestTracker::update_activity(InodeId inode_id) {
   Activity& activity = activities_.at(inode_id);
   resume_requests(activity.waiters);
-  const Refresh& refresh = coherence_.get_refresh(inode_id);
+  const Refresh& refresh = attributes_.get_refresh(inode_id);
   if (activity.held_requests.empty() && refresh.call_count == 0 && !refresh.is_raising_size &&
       !coherence_.has_page_job(inode_id) && !names_.is_fenced(inode_id) &&
       !coherence_.has_erased_page(inode_id)) {
     activities_.erase(inode_id);
-    coherence_.forget_refresh(inode_id);
+    attributes_.forget_refresh(inode_id);
     coherence_.forget_misplaced_data(inode_id);
   }
   coherence_.schedule_drain_review();

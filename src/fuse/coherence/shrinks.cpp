@@ -16,7 +16,8 @@ constexpr Duration kShrinkTimeout = std::chrono::seconds(1);
 }  // namespace
 
 // No notification lowers the size, so this starts a refresh whose GETATTR needs no lease.
-void Coherence::start_shrink(InodeId inode_id, const proto::Status& status, const Task& on_done) {
+void AttributeCoherence::start_shrink(InodeId inode_id, const proto::Status& status,
+                                      const Task& on_done) {
   PROBE("fuse.size_lowered");
   record_size(*inodes_.find_inode(inode_id), status.size_bytes());
   const auto file = std::make_shared<proto::Object>();
@@ -24,19 +25,21 @@ void Coherence::start_shrink(InodeId inode_id, const proto::Status& status, cons
   *file->mutable_status() = status;
   start_refresh(inode_id, /*thread_id=*/0);
   refreshes_.at(inode_id).shrunk_file = file;
-  poll_shrink(file, runtime_.get_time() + kShrinkTimeout, get_update_deadline(), on_done);
+  poll_shrink(file, runtime_.get_time() + kShrinkTimeout, coherence_.get_update_deadline(),
+              on_done);
 }
 
 // The refresh can need a page or the lock of a directory, whose holder may be waiting for the
 // writer.
-void Coherence::poll_shrink(const std::shared_ptr<proto::Object>& file, TimePoint stall_time,
-                            TimePoint deadline, const Task& on_done) {
+void AttributeCoherence::poll_shrink(const std::shared_ptr<proto::Object>& file,
+                                     TimePoint stall_time, TimePoint deadline,
+                                     const Task& on_done) {
   const Refresh& refresh = get_refresh(file->inode_id());
   if (refresh.shrunk_file == file) {
-    if ((refresh.call_count != 0 || has_page_job(file->inode_id())) &&
+    if ((refresh.call_count != 0 || coherence_.has_page_job(file->inode_id())) &&
         runtime_.get_time() < (requests_.get_held_count() != 0 ? stall_time : deadline)) {
-      context_.start_timer(kShrinkPollInterval,
-                           [=, this] { poll_shrink(file, stall_time, deadline, on_done); });
+      start_timer(kShrinkPollInterval,
+                  [=, this] { poll_shrink(file, stall_time, deadline, on_done); });
       return;
     }
     refreshes_.at(file->inode_id()).shrunk_file = nullptr;
@@ -45,9 +48,9 @@ void Coherence::poll_shrink(const std::shared_ptr<proto::Object>& file, TimePoin
 }
 
 // The reply has no timeout, so the kernel uses only its size, mode, owner and link count.
-std::optional<AttributeReply> Coherence::make_shrink_reply(const Request& request,
-                                                           client::Operation& operation,
-                                                           InodeId inode_id) {
+std::optional<AttributeReply> AttributeCoherence::make_shrink_reply(const Request& request,
+                                                                    client::Operation& operation,
+                                                                    InodeId inode_id) {
   const Refresh& refresh = get_refresh(inode_id);
   const KernelInode* inode = inodes_.find_inode(inode_id);
   if (refresh.shrunk_file == nullptr || inode == nullptr || refresh.call_count != 1 ||
@@ -62,7 +65,7 @@ std::optional<AttributeReply> Coherence::make_shrink_reply(const Request& reques
   access.set_user_id(inode->reported.user_id);
   access.set_group_id(inode->reported.group_id);
   access.mutable_parent_ids()->Resize(static_cast<int>(inode->reported_link_count), 0);
-  track_refresh_resize(request, inode_id, inode->reported.size_bytes);
+  coherence_.track_refresh_resize(request, inode_id, inode->reported.size_bytes);
   refreshes_.at(inode_id).is_answered = refresh.is_running;
   return AttributeReply{
       {inode_id, &access, &refresh.shrunk_file->status(), /*is_status_leased=*/false}};
@@ -70,7 +73,7 @@ std::optional<AttributeReply> Coherence::make_shrink_reply(const Request& reques
 
 // Returns whether `fill` lies beyond the end of a shrinking file. Its empty reply needs no lease,
 // and lets the kernel's truncation return before the file can grow.
-Result<bool> Coherence::fill_beyond_shrink(Request& fill) {
+Result<bool> AttributeCoherence::fill_beyond_shrink(Request& fill) {
   const InodeId inode_id = fill.file_id;
   const Refresh& refresh = get_refresh(inode_id);
   if (refresh.shrunk_file == nullptr || !refresh.shrunk_file->has_access()) {
@@ -93,8 +96,8 @@ Result<bool> Coherence::fill_beyond_shrink(Request& fill) {
     return make_error(std::errc::interrupted, "inode_id={} is shrinking", inode_id);
   }
   PROBE("fuse.fill_beyond_shrink");
-  context_.post_task(
-      [this, inode_id, range = fill.range] { drop_pages(inode_id, range, nullptr); });
+  post_task(
+      [this, inode_id, range = fill.range] { coherence_.drop_pages(inode_id, range, nullptr); });
   return true;
 }
 

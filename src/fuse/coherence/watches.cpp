@@ -34,7 +34,7 @@ bool may_need_lock(const AccessUpdate& update, InodeId locked_id) {
 // No request reports a working directory or a mount point, so each directory may be one.
 bool WatchUpdater::needs_watch(InodeId inode_id) {
   const KernelInode* inode = inodes_.find_inode(inode_id);
-  return inode != nullptr && (inode->is_directory || coherence_.may_be_open(*inode)) &&
+  return inode != nullptr && (inode->is_directory || attributes_.may_be_open(*inode)) &&
          (inode_id != kRootInodeId || root_id_ == kRootInodeId);
 }
 
@@ -116,12 +116,12 @@ Result<void> WatchUpdater::advance_access_update(AccessUpdate& update,
     operation.set_status_lease_optional(true);
     RETURN_IF_ERROR(update_path(update, operation));
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-    if (!coherence_.has_access_changed(update, inode_id, *access)) {
+    if (!attributes_.has_access_changed(update, inode_id, *access)) {
       return {};
     }
   }
   ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
-  return coherence_.confirm_attributes(update, view);
+  return attributes_.confirm_attributes(update, view);
 }
 
 // A call that waits for watchers holds locks in its kernel. Two of them on different mounts could

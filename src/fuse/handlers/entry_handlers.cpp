@@ -118,7 +118,7 @@ void handle_symlink(fuse_req_t handle, const char* target, fuse_ino_t parent_id,
 Result<void> reply_to_earlier_link(InodeId inode_id, const EntryName& entry, FuseRequest& request,
                                    client::Operation& operation) {
   Coherence& coherence = get_adapter(request.handle).get_coherence();
-  RETURN_IF_ERROR(coherence.confirm_size(request, operation, inode_id));
+  RETURN_IF_ERROR(coherence.get_attributes().confirm_size(request, operation, inode_id));
   ASSIGN_OR_RETURN(const client::InodeView child, operation.get_access_attributes(inode_id));
   EntryReply reply = coherence.get_names().make_entry(request, entry.parent_id, entry.name, child);
   reply.entry_timeout = Duration::zero();
@@ -151,7 +151,7 @@ void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, c
         parent_ids.push_back(entry.parent_id);
         RETURN_IF_ERROR(recheck_paths(request, operation, parent_ids));
         RETURN_IF_ERROR(coherence.get_replies().follow_lookups(request, operation, inode_id));
-        RETURN_IF_ERROR(coherence.confirm_size(request, operation, inode_id));
+        RETURN_IF_ERROR(coherence.get_attributes().confirm_size(request, operation, inode_id));
         ASSIGN_OR_RETURN(const client::InodeView child,
                          operation.link_object(inode_id, entry.parent_id, entry.name));
         invalidate_link_after_signal(request, inode_id, entry);

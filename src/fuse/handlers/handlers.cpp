@@ -70,12 +70,17 @@ bool may_be_outdated(const FuseRequest& request, const client::Operation& operat
     return false;
   }
   return operation.has_waited() || request.is_held ||
-         get_adapter(request.handle).get_coherence().has_uncertain_access(inode_id);
+         get_adapter(request.handle)
+             .get_coherence()
+             .get_attributes()
+             .has_uncertain_access(inode_id);
 }
 
 bool has_access_changed(const FuseRequest& request, InodeId inode_id, const proto::Access& access) {
-  return !request.is_replayed &&
-         get_adapter(request.handle).get_coherence().has_access_changed(request, inode_id, access);
+  return !request.is_replayed && get_adapter(request.handle)
+                                     .get_coherence()
+                                     .get_attributes()
+                                     .has_access_changed(request, inode_id, access);
 }
 
 Result<void> check_file_handle(const FuseRequest& request, uint64_t file_handle) {

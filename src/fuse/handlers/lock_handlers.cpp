@@ -90,6 +90,7 @@ class SizeConfirmingLocker {
     // A lock call reports no error of the file's attributes, so that only ends the wait.
     if (auto result = get_adapter(request.handle)
                           .get_coherence()
+                          .get_attributes()
                           .confirm_size(request, operation, lock.target.inode_id);
         !result &&
         (result.error().code == client::kWouldBlock || result.error().code == kPostponed)) {
