@@ -73,7 +73,7 @@ Result<bool> Coherence::admit_announcement(Request& request, client::Operation& 
 bool Coherence::is_ready_for_write(client::Operation& operation, InodeId inode_id) {
   const std::optional<client::InodeView> view = operation.peek_attributes(inode_id);
   if (!view || !view->is_status_leased || attributes_.would_resize(*view) ||
-      find_refresh_resize(inode_id) != nullptr) {
+      resizes_.find_refresh_resize(inode_id) != nullptr) {
     return false;
   }
   const auto state = append_states_.find(inode_id);
@@ -96,7 +96,7 @@ void Coherence::record_announcing_call(Request& request, InodeId inode_id, const
   // Only a write sends this request from io_submit, although it is unknown whether it appends.
   if (call.data_change == DataChange::kAtOffset || call.data_change == DataChange::kAppend ||
       parse_call_registers(call.registers).value_or(CallRegisters{}).number == SYS_io_submit) {
-    record_lock_holder(request, inode_id);
+    resizes_.record_lock_holder(request, inode_id);
   } else if (call.data_change == DataChange::kUnknown) {
     request.file_id = inode_id;
     if (request.is_held) {
@@ -110,7 +110,7 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
   // A drain waits only for a write that arrived before it, so a series of writes cannot starve it.
   // But it could wait for the lock of an unknown call, which it has passed only in its last phase.
   const bool may_overtake = request.thread_id == append_states_[inode_id].refused_thread_id;
-  const Resize* own = find_announced_write(inode_id);
+  const Resize* own = resizes_.find_announced_write(inode_id);
   const bool is_awaited = own != nullptr && own->sequence == request.arrival_sequence;
   if (!is_awaited && std::ranges::any_of(get_drains(), [&](const Drain& drain) {
         const bool follows_drain =
@@ -123,7 +123,7 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
     return wait_for_drain(request);
   }
   if (is_awaited && (!has_reservation(inode_id) || is_lease_ending())) {
-    end_announced_write(inode_id);
+    resizes_.end_announced_write(inode_id);
     return requests_.poll_request(request);
   }
   if (is_lease_ending() || has_erased_page(inode_id)) {
@@ -131,7 +131,7 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
   }
   RETURN_IF_ERROR(prepare_last_fill(operation, inode_id, /*size_bytes=*/0));
   ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
-  RETURN_IF_ERROR(prepare_extension(request, operation, inode_id, UINT64_MAX));
+  RETURN_IF_ERROR(resizes_.prepare_extension(request, operation, inode_id, UINT64_MAX));
 
   // An append has already taken its offset from the kernel's size. While that size stays, no read
   // reaches the pages into which it copies. But a fill by another thread could block it.
@@ -188,8 +188,9 @@ void Coherence::record_reader(const Request& request, InodeId inode_id) {
 // until it has returned. This drops the pages until the earlier reads request no more of them.
 Result<void> Coherence::exclude_readers(Request& request, InodeId inode_id) {
   constexpr uint8_t kMaxDropCount = 8;  // A mapping can request pages without end.
-  const std::array resizes{find_locked_resize(inode_id), find_refresh_resize(inode_id),
-                           find_announced_write(inode_id)};
+  const std::array resizes{resizes_.find_locked_resize(inode_id),
+                           resizes_.find_refresh_resize(inode_id),
+                           resizes_.find_announced_write(inode_id)};
   // A fill that still follows a resize may wait for the lock of the inode, which this call holds.
   const auto is_independent_fill = [&](const Request& other) {
     const auto may_be_followed = [&](const Resize* resize) {
@@ -219,8 +220,8 @@ Result<void> Coherence::exclude_readers(Request& request, InodeId inode_id) {
 }
 
 void Coherence::require_current_offset(Request& request, InodeId inode_id) {
-  end_announced_write(inode_id);
-  record_lock_holder(request, inode_id);
+  resizes_.end_announced_write(inode_id);
+  resizes_.record_lock_holder(request, inode_id);
   request.data_change = DataChange::kAppend;
   request.needs_current_offset = true;
 }
@@ -255,7 +256,7 @@ void Coherence::record_announcement(const Request& request, InodeId inode_id, ui
       })) {
     return;
   }
-  track_announced_write(request, inode_id, size_bytes, is_misplaced);
+  resizes_.track_announced_write(request, inode_id, size_bytes, is_misplaced);
   if (const auto state = append_states_.find(inode_id);
       state != append_states_.end() && state->second.refused_thread_id == request.thread_id) {
     state->second.refused_thread_id = 0;
@@ -295,7 +296,7 @@ void Coherence::record_raised_size(InodeId inode_id) {
 
 // Precedes a refresh or a fill.
 Result<void> Coherence::follow_announced_write(Request& request, const client::InodeView& view) {
-  const Resize* entry = find_announced_write(view.inode_id);
+  const Resize* entry = resizes_.find_announced_write(view.inode_id);
   if (entry == nullptr) {
     return {};
   }
@@ -303,8 +304,8 @@ Result<void> Coherence::follow_announced_write(Request& request, const client::I
   if (write.is_misplaced) {
     PROBE("fuse.request_follows_misplaced_append");
     append_states_[view.inode_id].has_size_waiter = true;
-    watch_announced_write(view.inode_id);
-    RETURN_IF_ERROR(follow_resize(request, view.inode_id, write));
+    resizes_.watch_announced_write(view.inode_id);
+    RETURN_IF_ERROR(resizes_.follow_resize(request, view.inode_id, write));
   }
   // An unknown call that waits may hold the lock, so that an earlier announcement cannot end.
   const bool may_be_obsolete = requests_.has_held_request(view.inode_id, [](const Request& other) {
@@ -322,7 +323,7 @@ Result<void> Coherence::follow_announced_write(Request& request, const client::I
     return {};
   }
   ASSIGN_OR_RETURN(const SystemCall call, requests_.inspect_thread(request, write.thread_id));
-  return call.is_faulting ? Result<void>() : follow_page_truncation(request, write, view);
+  return call.is_faulting ? Result<void>() : resizes_.follow_page_truncation(request, write, view);
 }
 
 void Coherence::record_refresh_waiters(InodeId inode_id,

@@ -16,6 +16,7 @@ class ReplyTracker;
 class WatchUpdater;
 class NameCoherence;
 class AttributeCoherence;
+class ResizeTracker;
 class Coherence;
 
 struct CoherenceOptions {
@@ -45,6 +46,7 @@ struct CoherenceContext {
   WatchUpdater& watches_;
   NameCoherence& names_;
   AttributeCoherence& attributes_;
+  ResizeTracker& resizes_;
   Coherence& coherence_;
 };
 

@@ -71,7 +71,7 @@ Result<void> Coherence::follow_killed_write(Request& fill) {
   if (state == append_states_.end() || state->second.raise_sequence == 0 ||
       state->second.cached_handle_count == 0 ||
       fill.range.end <= inodes_.find_inode(inode_id)->outdated_sizes.begin ||
-      find_announced_write(inode_id) != nullptr ||
+      resizes_.find_announced_write(inode_id) != nullptr ||
       requests_.has_held_request(inode_id, [](const Request& other) {
         return other.holds_inode_lock || other.is_truncation ||
                other.kind == RequestKind::kCachedWrite || other.kind == RequestKind::kDirectWrite;
@@ -102,8 +102,8 @@ Result<void> Coherence::follow_killed_write(Request& fill) {
     ASSIGN_OR_RETURN(const SystemCall call, requests_.inspect_thread(fill, thread_ids.back()));
     if ((call.is_zeroing_pages || call.kind == SystemCallKind::kRunning) &&
         is_in_killed_call(call.thread_id)) {
-      RETURN_IF_ERROR(
-          follow_resize(fill, inode_id, {.sequence = raise_sequence, .thread_id = call.thread_id}));
+      RETURN_IF_ERROR(resizes_.follow_resize(
+          fill, inode_id, {.sequence = raise_sequence, .thread_id = call.thread_id}));
       if (call.kind == SystemCallKind::kRunning) {
         continue;  // It does not sleep on this fill.
       }

@@ -9,8 +9,8 @@
 namespace epochfs::fuse {
 
 // Returns a size that the kernel has stored, if that must replace the size of `view` in the reply.
-Result<std::optional<uint64_t>> Coherence::follow_local_extension(Request& request,
-                                                                  const client::InodeView& view) {
+Result<std::optional<uint64_t>> ResizeTracker::follow_local_extension(
+    Request& request, const client::InodeView& view) {
   const InodeId inode_id = view.inode_id;
   const uint64_t size_bytes = view.get_size_bytes();
   const auto entry = locked_resizes_.find(inode_id);

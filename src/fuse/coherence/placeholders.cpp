@@ -168,7 +168,7 @@ void NameCoherence::record_locked_entry(const Request& request, InodeId parent_i
                                         std::string_view name) {
   if (const InodeId child_id = inodes_.get_dentry_child(parent_id, name);
       !substituted_ids_.contains(child_id) && find_recalled_names(parent_id, name).empty()) {
-    coherence_.record_locked_file(request, child_id);
+    resizes_.record_locked_file(request, child_id);
   }
 }
 

@@ -87,7 +87,7 @@ void ReplyTracker::invalidate_inodes(std::vector<InodeId> inode_ids, std::vector
       if (const auto reply = last_replies_.find(thread_id);
           reply != last_replies_.end() && reply->second.sequence <= sequence) {
         forget_reply(thread_id);
-        coherence_.end_applied_setattr(thread_id);
+        resizes_.end_applied_setattr(thread_id);
       }
     }
     on_done(std::move(missing_ids));

@@ -26,7 +26,7 @@ void RequestTracker::start_request(Request& request) {
       inodes_.pack_idle_inodes();
     });
   }
-  coherence_.end_previous_resizes(request);
+  resizes_.end_previous_resizes(request);
   if (request.kind == RequestKind::kWriteBack) {
     coherence_.find_punched_parts(request);
   } else if (request.is_truncation) {
@@ -70,7 +70,7 @@ void RequestTracker::finish_request(Request& request, std::errc code) {
   coherence_.record_write_result(request, code);
   held_request_count_ -= request.is_held ? 1 : 0;
   held_own_request_count_ -= request.is_held_own_request ? 1 : 0;
-  coherence_.forget_locked_files(request);
+  resizes_.forget_locked_files(request);
   watches_.end_watcher_wait(request);
   const bool was_tracked = std::exchange(request.is_tracked, false);
   if (was_tracked) {

@@ -65,7 +65,7 @@ std::optional<AttributeReply> AttributeCoherence::make_shrink_reply(const Reques
   access.set_user_id(inode->reported.user_id);
   access.set_group_id(inode->reported.group_id);
   access.mutable_parent_ids()->Resize(static_cast<int>(inode->reported_link_count), 0);
-  coherence_.track_refresh_resize(request, inode_id, inode->reported.size_bytes);
+  resizes_.track_refresh_resize(request, inode_id, inode->reported.size_bytes);
   refreshes_.at(inode_id).is_answered = refresh.is_running;
   return AttributeReply{
       {inode_id, &access, &refresh.shrunk_file->status(), /*is_status_leased=*/false}};

@@ -33,9 +33,9 @@ void Coherence::review_space_releases() {
       continue;
     }
     const InodeId file_id = release->file_id;
-    release->kept.has_write =
-        has_held_lock(file_id) ||
-        (has_resize(file_id) && !(release->has_probed_lock && release_stalled_write(file_id)));
+    release->kept.has_write = resizes_.has_held_lock(file_id) ||
+                              (resizes_.has_resize(file_id) &&
+                               !(release->has_probed_lock && release_stalled_write(file_id)));
     release->on_done(release->kept);
     release = space_releases_.erase(release);
   }
@@ -66,20 +66,20 @@ bool Coherence::advance_space_release(SpaceRelease& release) {
         });
   }
   if (release.phase == Phase::kPages && *release.is_phase_complete) {
-    watch_locked_resize(file_id);
+    resizes_.watch_locked_resize(file_id);
     kernel_.pass_inode_lock(file_id, start_phase(release, Phase::kLock));  // See pass_inode_locks.
     release.probe_time = runtime_.get_time() + kProbeInterval;
   }
   if (release.phase == Phase::kLock) {
-    if (*release.is_phase_complete || has_held_lock(file_id)) {
+    if (*release.is_phase_complete || resizes_.has_held_lock(file_id)) {
       kernel_.invalidate_pages(file_id, {}, /*may_be_dirty=*/true, {},
                                start_phase(release, Phase::kWriteBacks));
     } else if (runtime_.get_time() >= release.probe_time) {
       PROBE("fuse.space_release_probed");
       release.has_probed_lock = true;
       release.probe_time = runtime_.get_time() + kProbeInterval;
-      probe_lock_holder(file_id,
-                        [is_complete = release.is_phase_complete] { *is_complete = true; });
+      resizes_.probe_lock_holder(
+          file_id, [is_complete = release.is_phase_complete] { *is_complete = true; });
     }
   }
   if (release.phase != Phase::kWriteBacks || !*release.is_phase_complete) {

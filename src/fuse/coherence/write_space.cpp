@@ -68,8 +68,8 @@ Result<bool> Coherence::reserve_announced_write(Request& request, client::Operat
     return true;
   }
   Result<void> result = operation.reserve_write(inode_id, request.write_range);
-  if (result && !request.write_range && find_announced_write(inode_id) != nullptr) {
-    set_unknown_range(inode_id, true);
+  if (result && !request.write_range && resizes_.find_announced_write(inode_id) != nullptr) {
+    resizes_.set_unknown_range(inode_id, true);
   }
   if (lacks_space(result) && !request.write_range) {
     if (client_->get_overdraft_state(inode_id) != proto::OVERDRAFT_EXHAUSTED) {
@@ -84,7 +84,7 @@ Result<bool> Coherence::reserve_announced_write(Request& request, client::Operat
   if (!is_waiting && !lacks_space(result)) {
     return true;  // The WRITE reports any other error.
   }
-  end_announced_write(inode_id);  // No drain may wait for space.
+  resizes_.end_announced_write(inode_id);  // No drain may wait for space.
   if (is_waiting) {
     PROBE("fuse.announcement_waits_for_space");
     record_announcing_call(request, inode_id, *request.writing_call);
@@ -99,7 +99,7 @@ Result<bool> Coherence::reserve_announced_write(Request& request, client::Operat
 // unknown, `write` takes the held space, and the same amount is held again.
 Result<void> Coherence::reserve_next_part(Request& write, client::Operation& operation) {
   const InodeId inode_id = write.file_id;
-  const Resize* call = find_announced_write(inode_id);
+  const Resize* call = resizes_.find_announced_write(inode_id);
   if (call == nullptr || !call->has_unknown_range) {
     return {};
   }
@@ -111,7 +111,7 @@ Result<void> Coherence::reserve_next_part(Request& write, client::Operation& ope
     return result;
   }
   RETURN_IF_ERROR(admit_unreserved_write(write, inode_id));
-  set_unknown_range(inode_id, false);
+  resizes_.set_unknown_range(inode_id, false);
   return {};
 }
 
@@ -140,14 +140,14 @@ Result<void> Coherence::admit_unreserved_write(Request& request, InodeId inode_i
 // A write that sleeps on its buffer would make the shard wait for its held space until the timeout
 // of the recall. Returns whether it continues without that space, as after admit_unreserved_write.
 bool Coherence::release_stalled_write(InodeId inode_id) {
-  const Resize* write = find_announced_write(inode_id);
+  const Resize* write = resizes_.find_announced_write(inode_id);
   if (write == nullptr || !write->has_unknown_range || unreserved_write_.first != 0 ||
       client_->get_overdraft_state(inode_id) == proto::OVERDRAFT_EXHAUSTED) {
     return false;
   }
   PROBE("fuse.stalled_write_released");
-  set_unknown_range(inode_id, false);
-  written_back_ranges_ = take_written_back_ranges(inode_id);
+  resizes_.set_unknown_range(inode_id, false);
+  written_back_ranges_ = resizes_.take_written_back_ranges(inode_id);
   drop_pages(inode_id, kAllPages, nullptr);
   record_unreserved_write(inode_id, write->sequence);
   return true;
@@ -166,7 +166,7 @@ void Coherence::record_unreserved_write(InodeId inode_id, uint64_t sequence) {
 
 void Coherence::record_write_back(const Request& write_back, std::string_view data) {
   const ByteRange& range = write_back.range;
-  record_written_back_range(write_back);
+  resizes_.record_written_back_range(write_back);
   if (unreserved_write_.first != write_back.file_id) {
     return;
   }

@@ -159,7 +159,7 @@ void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, c
             save_descriptor_link(request, std::bind_front(reply_to_earlier_link, inode_id, entry)));
         return reply_with_entry(request, entry, child);
       });
-  get_adapter(handle).get_coherence().record_locked_file(*link_request, inode_id);
+  get_adapter(handle).get_coherence().get_resizes().record_locked_file(*link_request, inode_id);
   get_adapter(handle).run_after_write_back(make_object_range(inode_id), link_request);
 }
 
