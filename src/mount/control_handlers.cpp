@@ -191,14 +191,15 @@ void handle_metrics(const ControlRequest& /*request*/, const ControlReplyCallbac
 }  // namespace
 
 void flush_mount(fuse::FuseAdapter& adapter, std::function<void(Result<void>)> on_done) {
-  adapter.get_coherence().run_after_write_back(kAllKeys, [&adapter, on_done = std::move(on_done)] {
-    adapter.get_client().run_operation([on_done](client::Operation& operation) {
-      Result<void> result = operation.flush_mutations();
-      if (result || result.error().code != client::kWouldBlock) {
-        on_done(std::move(result));
-      }
-    });
-  });
+  adapter.get_coherence().get_pages().run_after_write_back(
+      kAllKeys, [&adapter, on_done = std::move(on_done)] {
+        adapter.get_client().run_operation([on_done](client::Operation& operation) {
+          Result<void> result = operation.flush_mutations();
+          if (result || result.error().code != client::kWouldBlock) {
+            on_done(std::move(result));
+          }
+        });
+      });
 }
 
 ControlHandlers make_control_handlers(net::ThreadedRuntime& runtime, fuse::FuseAdapter& adapter,

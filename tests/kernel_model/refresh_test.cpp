@@ -90,7 +90,7 @@ class EventOrder : public testing::Test {
     const RequestPointer fill =
         start_request(kCallerThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
     const auto read_page = [&](client::Operation& operation) {
-      return coherence_.read_data(*fill, operation, mode);
+      return coherence_.get_pages().read_data(*fill, operation, mode);
     };
     EXPECT_THAT(writer_.run_attempt(read_page), FailsWith(kPostponed));
     ASSERT_THAT(kernel_.inspected_thread_ids, testing::IsEmpty());
@@ -162,13 +162,15 @@ TEST_F(EventOrder, APageJobStopsWaitingForATruncationWhenTheReservationEnds) {
   const OpenMode mode = coherence_.open_file(kCallerThreadId, file_id_, O_RDWR);
   const RequestPointer fill =
       start_request(kCallerThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
-  ASSERT_OK(writer_.run_attempt(
-      [&](client::Operation& operation) { return coherence_.read_data(*fill, operation, mode); }));
+  ASSERT_OK(writer_.run_attempt([&](client::Operation& operation) {
+    return coherence_.get_pages().read_data(*fill, operation, mode);
+  }));
   coherence_.get_requests().hold_request(
       *start_request(kCallerThreadId,
                      {.kind = RequestKind::kMutation, .file_id = file_id_, .is_truncation = true}));
   bool is_job_finished = false;
-  coherence_.run_after_write_back(make_object_range(file_id_), [&] { is_job_finished = true; });
+  coherence_.get_pages().run_after_write_back(make_object_range(file_id_),
+                                              [&] { is_job_finished = true; });
   ASSERT_EQ(kernel_.page_jobs.size(), 1);
   kernel_.page_jobs.back()();
   cluster_.run_for(std::chrono::milliseconds(1));
@@ -201,7 +203,7 @@ TEST_F(EventOrder, AFillAfterATruncationWaitsForTheNewSizeWhileAnEarlierRefreshH
   const RequestPointer fill =
       start_request(kCallerThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
   const auto read_page = [&](client::Operation& operation) {
-    return coherence_.read_data(*fill, operation, {});
+    return coherence_.get_pages().read_data(*fill, operation, {});
   };
   ASSERT_THAT(writer_.run_attempt(read_page), FailsWith(kPostponed));
   ASSERT_EQ(kernel_.refreshes.size(), 2);

@@ -78,7 +78,7 @@ bool Coherence::is_ready_for_write(client::Operation& operation, InodeId inode_i
   }
   const auto state = append_states_.find(inode_id);
   return inodes_.find_inode(inode_id)->mappable_count == 0 ||
-         (has_reservation(inode_id) && !is_lease_ending() &&
+         (pages_.has_reservation(inode_id) && !is_lease_ending() &&
           !is_draining(inode_id, Drain::Phase::kResizes) && !has_erased_page(inode_id) &&
           (state == append_states_.end() || state->second.raise_sequence == 0));
 }
@@ -122,7 +122,7 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
       })) {
     return wait_for_drain(request);
   }
-  if (is_awaited && (!has_reservation(inode_id) || is_lease_ending())) {
+  if (is_awaited && (!pages_.has_reservation(inode_id) || is_lease_ending())) {
     resizes_.end_announced_write(inode_id);
     return requests_.poll_request(request);
   }
@@ -143,9 +143,9 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
   if (const AppendState& state = append_states_[inode_id];
       is_append && attributes_.would_resize(view) && state.raise_sequence == 0 &&
       !state.has_size_waiter && !may_have_readers && !attributes_.is_raising_size(inode_id) &&
-      !may_have_pages(inode_id) && !requests_.has_held_request(inode_id, [](const Request& other) {
-        return other.kind == RequestKind::kPageFill;
-      })) {
+      !pages_.may_have_pages(inode_id) &&
+      !requests_.has_held_request(
+          inode_id, [](const Request& other) { return other.kind == RequestKind::kPageFill; })) {
     record_size(inode, view.get_size_bytes());
     record_announcement(request, inode_id, inode.min_size_bytes, /*is_misplaced=*/true);
     return true;
@@ -214,7 +214,7 @@ Result<void> Coherence::exclude_readers(Request& request, InodeId inode_id) {
   replies_.invalidate_inodes(
       {}, {thread_ids.begin(), thread_ids.end()},
       [this, inode_id, resume = requests_.make_resume_task(request)](const std::vector<InodeId>&) {
-        drop_pages(inode_id, kAllPages, resume);
+        pages_.drop_pages(inode_id, kAllPages, resume);
       });
   return tl::unexpected(Error{kPostponed});
 }

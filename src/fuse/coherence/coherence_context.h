@@ -17,6 +17,7 @@ class WatchUpdater;
 class NameCoherence;
 class AttributeCoherence;
 class ResizeTracker;
+class PageCoherence;
 class Coherence;
 
 struct CoherenceOptions {
@@ -47,6 +48,7 @@ struct CoherenceContext {
   NameCoherence& names_;
   AttributeCoherence& attributes_;
   ResizeTracker& resizes_;
+  PageCoherence& pages_;
   Coherence& coherence_;
 };
 

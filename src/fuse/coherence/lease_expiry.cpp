@@ -42,7 +42,8 @@ void Coherence::check_lease() {
   } else if (remaining > Duration::zero()) {
     // The edges can save a store only while the lease allows its write-back.
     PROBE("fuse.lease_ending");
-    const auto file_ids = std::make_shared<std::vector<InodeId>>(find_reserved_files({kAllKeys}));
+    const auto file_ids =
+        std::make_shared<std::vector<InodeId>>(pages_.find_reserved_files({kAllKeys}));
     std::ranges::reverse(*file_ids);
     for (size_t drain_count = 0; drain_count < kParallelDrainCount; ++drain_count) {
       drain_next_file(file_ids);
@@ -59,7 +60,7 @@ void Coherence::drain_next_file(const std::shared_ptr<std::vector<InodeId>>& fil
   while (!file_ids->empty() && is_lease_ending()) {
     const InodeId file_id = file_ids->back();
     file_ids->pop_back();
-    if (has_reservation(file_id) && !is_draining(file_id, Drain::Phase::kResizes) &&
+    if (pages_.has_reservation(file_id) && !is_draining(file_id, Drain::Phase::kResizes) &&
         write_back_ranges({make_attribute_range(file_id)},
                           [this, file_ids] { drain_next_file(file_ids); })) {
       return;

@@ -149,7 +149,7 @@ EntryReply NameCoherence::make_entry(const Request& request, InodeId parent_id,
     const bool may_apply_change = has_changed || replies_.has_page_dropping_reply(child->inode_id);
     const bool may_drop_pages =
         inode.open_count != 0 || (may_apply_change && (attributes_.may_be_open(inode) ||
-                                                       coherence_.may_have_pages(child->inode_id)));
+                                                       pages_.may_have_pages(child->inode_id)));
     if (request.kind == RequestKind::kOther && inode.lookup_count != 1 && may_drop_pages) {
       is_cached = false;
     }

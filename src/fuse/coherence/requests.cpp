@@ -52,9 +52,9 @@ void RequestTracker::track_request(Request& request) {
   Activity& activity = activities_[request.file_id];
   activity.held_requests.push_back(request.shared_from_this());
   if (request.is_truncation) {
-    coherence_.watch_truncation(activity.held_requests.back());
+    pages_.watch_truncation(activity.held_requests.back());
   }
-  coherence_.replace_blocked_job(request);
+  pages_.replace_blocked_job(request);
 }
 
 void RequestTracker::finish_request(Request& request, std::errc code) {
@@ -76,7 +76,7 @@ void RequestTracker::finish_request(Request& request, std::errc code) {
   if (was_tracked) {
     std::erase(activities_.at(request.file_id).held_requests, request.shared_from_this());
   }
-  coherence_.finish_page_request(request, was_tracked);
+  pages_.finish_page_request(request, was_tracked);
 }
 
 Result<SystemCall> RequestTracker::read_system_call(Request& request) {
@@ -153,7 +153,7 @@ void RequestTracker::schedule_poll() {
   }
   poll_timer_.start_once(kPollInterval, [this, start_time = runtime_.get_time()] {
     poll_clock_ += std::min(runtime_.get_time() - start_time, kMaxCountedPollInterval);
-    coherence_.review_space_releases();
+    pages_.review_space_releases();
     resume_requests(polled_requests_);
     coherence_.review_drains();
     coherence_.review_invalidations();
@@ -166,7 +166,7 @@ void RequestTracker::update_activity(InodeId inode_id) {
   resume_requests(activity.waiters);
   const Refresh& refresh = attributes_.get_refresh(inode_id);
   if (activity.held_requests.empty() && refresh.call_count == 0 && !refresh.is_raising_size &&
-      !coherence_.has_page_job(inode_id) && !names_.is_fenced(inode_id) &&
+      !pages_.has_page_job(inode_id) && !names_.is_fenced(inode_id) &&
       !coherence_.has_erased_page(inode_id)) {
     activities_.erase(inode_id);
     attributes_.forget_refresh(inode_id);

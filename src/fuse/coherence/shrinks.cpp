@@ -36,7 +36,7 @@ void AttributeCoherence::poll_shrink(const std::shared_ptr<proto::Object>& file,
                                      const Task& on_done) {
   const Refresh& refresh = get_refresh(file->inode_id());
   if (refresh.shrunk_file == file) {
-    if ((refresh.call_count != 0 || coherence_.has_page_job(file->inode_id())) &&
+    if ((refresh.call_count != 0 || pages_.has_page_job(file->inode_id())) &&
         runtime_.get_time() < (requests_.get_held_count() != 0 ? stall_time : deadline)) {
       start_timer(kShrinkPollInterval,
                   [=, this] { poll_shrink(file, stall_time, deadline, on_done); });
@@ -96,8 +96,7 @@ Result<bool> AttributeCoherence::fill_beyond_shrink(Request& fill) {
     return make_error(std::errc::interrupted, "inode_id={} is shrinking", inode_id);
   }
   PROBE("fuse.fill_beyond_shrink");
-  post_task(
-      [this, inode_id, range = fill.range] { coherence_.drop_pages(inode_id, range, nullptr); });
+  post_task([this, inode_id, range = fill.range] { pages_.drop_pages(inode_id, range, nullptr); });
   return true;
 }
 

@@ -16,13 +16,14 @@
 
 namespace epochfs::fuse {
 
-void Coherence::release_page_space(InodeId inode_id, const std::vector<ByteRange>& ranges,
-                                   const std::function<void(const client::KeptPages&)>& on_done) {
+void PageCoherence::release_page_space(
+    InodeId inode_id, const std::vector<ByteRange>& ranges,
+    const std::function<void(const client::KeptPages&)>& on_done) {
   space_releases_.push_back({inode_id, ranges, on_done});
-  context_.post_task([this] { review_space_releases(); });
+  post_task([this] { review_space_releases(); });
 }
 
-void Coherence::review_space_releases() {
+void PageCoherence::review_space_releases() {
   auto release = space_releases_.begin();
   for (size_t running_count = 0;
        release != space_releases_.end() && running_count < kMaxParallelPageJobCount;) {
@@ -33,16 +34,17 @@ void Coherence::review_space_releases() {
       continue;
     }
     const InodeId file_id = release->file_id;
-    release->kept.has_write = resizes_.has_held_lock(file_id) ||
-                              (resizes_.has_resize(file_id) &&
-                               !(release->has_probed_lock && release_stalled_write(file_id)));
+    release->kept.has_write =
+        resizes_.has_held_lock(file_id) ||
+        (resizes_.has_resize(file_id) &&
+         !(release->has_probed_lock && coherence_.release_stalled_write(file_id)));
     release->on_done(release->kept);
     release = space_releases_.erase(release);
   }
 }
 
 // Returns whether `release` is complete.
-bool Coherence::advance_space_release(SpaceRelease& release) {
+bool PageCoherence::advance_space_release(SpaceRelease& release) {
   using Phase = SpaceRelease::Phase;
   const InodeId file_id = release.file_id;
   // A polled truncation or write-back can depend on a fill, which can wait for this release.
@@ -94,7 +96,7 @@ bool Coherence::advance_space_release(SpaceRelease& release) {
 }
 
 // Returns the task that completes `phase`. The tasks of earlier calls no longer affect `release`.
-Task Coherence::start_phase(SpaceRelease& release, SpaceRelease::Phase phase) {
+Task PageCoherence::start_phase(SpaceRelease& release, SpaceRelease::Phase phase) {
   release.phase = phase;
   release.is_phase_complete = std::make_shared<bool>(false);
   return [this, is_complete = release.is_phase_complete] {
@@ -105,7 +107,7 @@ Task Coherence::start_phase(SpaceRelease& release, SpaceRelease::Phase phase) {
 
 // Returns whether it has removed a page from `release.ranges`. The pages of a held fill have no
 // data, and are reserved again before its reply. The last page of a WRITE may be dirty instead.
-bool Coherence::skip_locked_pages(SpaceRelease& release) {
+bool PageCoherence::skip_locked_pages(SpaceRelease& release) {
   bool has_skipped = false;
   for (const RequestPointer& request : requests_.get_held_requests(release.file_id)) {
     const bool is_fill = request->kind == RequestKind::kPageFill;

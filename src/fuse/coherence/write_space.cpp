@@ -64,7 +64,8 @@ Result<void> Coherence::find_write_range(Request& request, InodeId inode_id) {
 // Follows record_announcement in the same attempt. Returns false if the call must fail.
 Result<bool> Coherence::reserve_announced_write(Request& request, client::Operation& operation,
                                                 InodeId inode_id) {
-  if (!request.writing_call || !has_reservation(inode_id) || !client_->may_have_holes(inode_id)) {
+  if (!request.writing_call || !pages_.has_reservation(inode_id) ||
+      !client_->may_have_holes(inode_id)) {
     return true;
   }
   Result<void> result = operation.reserve_write(inode_id, request.write_range);
@@ -123,11 +124,11 @@ Result<void> Coherence::admit_unreserved_write(Request& request, InodeId inode_i
   }
   if (!std::exchange(request.has_dropped_pages, true)) {
     if (request.kind == RequestKind::kCachedWrite) {
-      drop_pages(inode_id, kAllPages, nullptr);
+      pages_.drop_pages(inode_id, kAllPages, nullptr);
       request.is_loading = true;
-      drop_unlocked_pages(request);
+      pages_.drop_unlocked_pages(request);
     } else {
-      drop_pages(inode_id, kAllPages, requests_.make_resume_task(request));
+      pages_.drop_pages(inode_id, kAllPages, requests_.make_resume_task(request));
     }
     return tl::unexpected(Error{kPostponed});
   }
@@ -148,7 +149,7 @@ bool Coherence::release_stalled_write(InodeId inode_id) {
   PROBE("fuse.stalled_write_released");
   resizes_.set_unknown_range(inode_id, false);
   written_back_ranges_ = resizes_.take_written_back_ranges(inode_id);
-  drop_pages(inode_id, kAllPages, nullptr);
+  pages_.drop_pages(inode_id, kAllPages, nullptr);
   record_unreserved_write(inode_id, write->sequence);
   return true;
 }
@@ -156,7 +157,7 @@ bool Coherence::release_stalled_write(InodeId inode_id) {
 void Coherence::record_unreserved_write(InodeId inode_id, uint64_t sequence) {
   unreserved_write_ = {inode_id, sequence};
   kernel_.pass_inode_lock(inode_id, [this, write = unreserved_write_] {
-    drop_pages(write.first, kAllPages, [this, write] {
+    pages_.drop_pages(write.first, kAllPages, [this, write] {
       if (unreserved_write_ == write) {
         unreserved_write_ = {};
       }
@@ -197,7 +198,7 @@ bool Coherence::retry_refused_write(Request& write, const ByteRange& range) {
     }
     if (!std::exchange(write.has_dropped_refused_pages, true)) {
       write.is_loading = true;
-      drop_unlocked_pages(write);
+      pages_.drop_unlocked_pages(write);
       return true;
     }
     end_offset = find_exposed_end_offset(write, range);
@@ -218,8 +219,8 @@ bool Coherence::retry_refused_write(Request& write, const ByteRange& range) {
 // Returns the end of the last page in `range` that has been written back or may still be, or 0.
 // After drop_unlocked_pages, only a partial last page that a fill has made valid can be dirty.
 uint64_t Coherence::find_exposed_end_offset(const Request& write, const ByteRange& range) {
-  if (const std::optional<ByteRange> page = find_locked_page(write);
-      page && page->begin < range.end && may_have_pages(write.file_id, *page) &&
+  if (const std::optional<ByteRange> page = pages_.find_locked_page(write);
+      page && page->begin < range.end && pages_.may_have_pages(write.file_id, *page) &&
       overlaps_any(filled_ranges_[write.file_id], *page)) {
     return range.end;
   }

@@ -243,9 +243,9 @@ void handle_rename(fuse_req_t handle, fuse_ino_t source_parent_id, const char* s
   FuseAdapter& adapter = get_adapter(handle);
   KeyRange range;
   if (source_parent_id != target_parent_id) {
-    range = flags == RENAME_EXCHANGE
-                ? kAllKeys
-                : adapter.get_coherence().get_range_below_name(source_parent_id, source_name);
+    range = flags == RENAME_EXCHANGE ? kAllKeys
+                                     : adapter.get_coherence().get_pages().get_range_below_name(
+                                           source_parent_id, source_name);
   }
   adapter.get_coherence().get_names().record_locked_entry(*rename_request, source_parent_id,
                                                           source_name);

@@ -72,7 +72,7 @@ void run_when_releasable(fuse_req_t handle, InodeId inode_id, const fuse_file_in
   const Task resume_flush = [&adapter, flush] { adapter.get_runner().run_request(flush); };
   adapter.get_process_checks().get_prober().run_after_closes(
       inode_id, [=, &adapter, file_handle = info.fh] {
-        adapter.get_coherence().end_read_ahead(inode_id, file_handle, resume_flush);
+        adapter.get_coherence().get_pages().end_read_ahead(inode_id, file_handle, resume_flush);
       });
   resume_beside_blocked_reader(adapter, flush, inode_id, info.fh);
   // The lock may belong to another process, whose blocked reader cannot be inspected.
@@ -90,11 +90,12 @@ void end_program_read_ahead(FuseAdapter& adapter, InodeId inode_id, const Task& 
   }
   const auto remaining_count = std::make_shared<size_t>(file_handles.size());
   for (const uint64_t file_handle : file_handles) {
-    adapter.get_coherence().end_read_ahead(inode_id, file_handle, [remaining_count, on_done] {
-      if (--*remaining_count == 0) {
-        on_done();
-      }
-    });
+    adapter.get_coherence().get_pages().end_read_ahead(inode_id, file_handle,
+                                                       [remaining_count, on_done] {
+                                                         if (--*remaining_count == 0) {
+                                                           on_done();
+                                                         }
+                                                       });
   }
 }
 
