@@ -132,7 +132,7 @@ TEST_F(RecallOrder, ADrainWaitsForAStarvedFillOnlyIfThatHasItsLease) {
 // Such a fill is not loading, because it downloads its blocks before it reserves its pages.
 TEST_F(RecallOrder, ADrainWaitsForAStarvedFillOfAMappableFileWithoutAReservation) {
   look_up_entry(kCallerThreadId, directory_id_, "file");
-  ASSERT_TRUE(coherence_.open_file(kCallerThreadId, file_id_, O_RDWR).is_mappable);
+  ASSERT_TRUE(coherence_.get_writes().open_file(kCallerThreadId, file_id_, O_RDWR).is_mappable);
   const RequestPointer fill =
       start_request(kCallerThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
   coherence_.get_requests().hold_request(*fill);

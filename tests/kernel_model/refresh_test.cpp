@@ -110,7 +110,7 @@ class EventOrder : public testing::Test {
 // timeout after the expiry of the name.
 TEST_F(EventOrder, NeitherOfTwoLookupsOfAChangedOpenFileGetsATimeout) {
   const InodeId directory_id = writer_.get_attributes("/d").value().inode_id;
-  coherence_.open_file(kCallerThreadId, file_id_, O_RDONLY);
+  coherence_.get_writes().open_file(kCallerThreadId, file_id_, O_RDONLY);
   ASSERT_OK(writer_.set_attributes("/d/file", {.modification_time_ns = 1}));
   for (const pid_t thread_id : {kCallerThreadId, kCallerThreadId + kDaemonThreadId}) {
     const Result<EntryReply> reply = writer_.run_attempt([&](client::Operation& operation) {
@@ -132,26 +132,27 @@ TEST_F(EventOrder, ARestartInspectsOnlyItsOwnThread) {
 }
 
 TEST_F(EventOrder, AFillOnAFullFileSystemDefersItsInspection) {
-  const OpenMode mode = coherence_.open_file(kCallerThreadId, file_id_, O_RDWR);
+  const OpenMode mode = coherence_.get_writes().open_file(kCallerThreadId, file_id_, O_RDWR);
   coherence_.get_inodes().find_inode(file_id_)->has_refused_pages = true;
   check_fill_defers_inspection(mode, kCallerThreadId);
 }
 
 TEST_F(EventOrder, AFillBesideAHolePunchDefersItsInspection) {
-  const OpenMode mode = coherence_.open_file(kCallerThreadId, file_id_, O_RDWR);
+  const OpenMode mode = coherence_.get_writes().open_file(kCallerThreadId, file_id_, O_RDWR);
   const RequestPointer punch =
       start_request(kWriterThreadId, {.kind = RequestKind::kMutation, .file_id = file_id_});
   ASSERT_OK(writer_.run_attempt([&](client::Operation& operation) {
-    return coherence_.allocate_range(*punch, operation, 0, 4 * kKiB, {.is_zeroing = true});
+    return coherence_.get_writes().allocate_range(*punch, operation, 0, 4 * kKiB,
+                                                  {.is_zeroing = true});
   }));
   check_fill_defers_inspection(mode, kWriterThreadId);
 }
 
 TEST_F(EventOrder, AFillBesideACachedWriteDefersItsInspection) {
-  const OpenMode mode = coherence_.open_file(kCallerThreadId, file_id_, O_RDWR);
+  const OpenMode mode = coherence_.get_writes().open_file(kCallerThreadId, file_id_, O_RDWR);
   const RequestPointer announcement = start_request(kWriterThreadId);
   ASSERT_OK(writer_.run_attempt([&](client::Operation& operation) {
-    return coherence_.announce_write(*announcement, operation, file_id_);
+    return coherence_.get_writes().announce_write(*announcement, operation, file_id_);
   }));
   ASSERT_OK(writer_.write_file("/d/file", 0, "data"));
   check_fill_defers_inspection(mode, kWriterThreadId);
@@ -159,7 +160,7 @@ TEST_F(EventOrder, AFillBesideACachedWriteDefersItsInspection) {
 
 // A recall would wait for that job, and the truncation for the recall.
 TEST_F(EventOrder, APageJobStopsWaitingForATruncationWhenTheReservationEnds) {
-  const OpenMode mode = coherence_.open_file(kCallerThreadId, file_id_, O_RDWR);
+  const OpenMode mode = coherence_.get_writes().open_file(kCallerThreadId, file_id_, O_RDWR);
   const RequestPointer fill =
       start_request(kCallerThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
   ASSERT_OK(writer_.run_attempt([&](client::Operation& operation) {
@@ -175,7 +176,7 @@ TEST_F(EventOrder, APageJobStopsWaitingForATruncationWhenTheReservationEnds) {
   kernel_.page_jobs.back()();
   cluster_.run_for(std::chrono::milliseconds(1));
   ASSERT_FALSE(is_job_finished);
-  coherence_.close_file(file_id_, mode);
+  coherence_.get_writes().close_file(file_id_, mode);
   cluster_.run_for(std::chrono::milliseconds(1));
   EXPECT_TRUE(is_job_finished);
 }
@@ -221,7 +222,7 @@ TEST_F(EventOrder, NoReaderReceivesTheSmallerSizeOfAnUnreachableFile) {
     });
   };
   coherence_.get_inodes().find_inode(file_id_)->reported.size_bytes = 4 * kKiB;
-  coherence_.open_file(kCallerThreadId, file_id_, O_RDWR);
+  coherence_.get_writes().open_file(kCallerThreadId, file_id_, O_RDWR);
   const RequestPointer request = start_request(kCallerThreadId);
   Result<AttributeReply> reply = send_getattr(*request);
   size_t refresh_index = 0;

@@ -21,8 +21,8 @@
 
 namespace epochfs::fuse {
 
-Result<bool> Coherence::announce_write(Request& request, client::Operation& operation,
-                                       InodeId inode_id) {
+Result<bool> WriteCoherence::announce_write(Request& request, client::Operation& operation,
+                                            InodeId inode_id) {
   const KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode == nullptr || inode->open_count == 0) {
     return true;
@@ -42,8 +42,8 @@ Result<bool> Coherence::announce_write(Request& request, client::Operation& oper
   return is_accepted ? reserve_announced_write(request, operation, inode_id) : false;
 }
 
-Result<bool> Coherence::admit_announcement(Request& request, client::Operation& operation,
-                                           InodeId inode_id) {
+Result<bool> WriteCoherence::admit_announcement(Request& request, client::Operation& operation,
+                                                InodeId inode_id) {
   const KernelInode* inode = inodes_.find_inode(inode_id);
   if (!request.data_change && is_ready_for_write(operation, inode_id)) {
     record_announcement(request, inode_id, inode->reported.size_bytes);
@@ -53,11 +53,12 @@ Result<bool> Coherence::admit_announcement(Request& request, client::Operation& 
   if (request.data_change == DataChange::kNone) {
     // Each truncation can sleep on a fill and restart the drain, so a series would exhaust its
     // restarts. This request precedes the truncation's lock, and delays no write-back.
-    if (inode->mappable_count != 0 && std::ranges::any_of(get_drains(), [&](const Drain& drain) {
+    if (inode->mappable_count != 0 &&
+        std::ranges::any_of(coherence_.get_drains(), [&](const Drain& drain) {
           return drain.restart_count > 1 && drain.contains_inode(inode_id);
         })) {
       PROBE("fuse.truncation_follows_drain");
-      return wait_for_drain(request);
+      return coherence_.wait_for_drain(request);
     }
     return true;
   }
@@ -70,7 +71,7 @@ Result<bool> Coherence::admit_announcement(Request& request, client::Operation& 
   return true;
 }
 
-bool Coherence::is_ready_for_write(client::Operation& operation, InodeId inode_id) {
+bool WriteCoherence::is_ready_for_write(client::Operation& operation, InodeId inode_id) {
   const std::optional<client::InodeView> view = operation.peek_attributes(inode_id);
   if (!view || !view->is_status_leased || attributes_.would_resize(*view) ||
       resizes_.find_refresh_resize(inode_id) != nullptr) {
@@ -78,12 +79,12 @@ bool Coherence::is_ready_for_write(client::Operation& operation, InodeId inode_i
   }
   const auto state = append_states_.find(inode_id);
   return inodes_.find_inode(inode_id)->mappable_count == 0 ||
-         (pages_.has_reservation(inode_id) && !is_lease_ending() &&
-          !is_draining(inode_id, Drain::Phase::kResizes) && !has_erased_page(inode_id) &&
+         (pages_.has_reservation(inode_id) && !coherence_.is_lease_ending() &&
+          !coherence_.is_draining(inode_id, Drain::Phase::kResizes) && !has_erased_page(inode_id) &&
           (state == append_states_.end() || state->second.raise_sequence == 0));
 }
 
-Result<void> Coherence::classify_announcement(Request& request, InodeId inode_id) {
+Result<void> WriteCoherence::classify_announcement(Request& request, InodeId inode_id) {
   if (!request.data_change) {
     ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
     record_announcing_call(request, inode_id, call);
@@ -91,7 +92,8 @@ Result<void> Coherence::classify_announcement(Request& request, InodeId inode_id
   return {};
 }
 
-void Coherence::record_announcing_call(Request& request, InodeId inode_id, const SystemCall& call) {
+void WriteCoherence::record_announcing_call(Request& request, InodeId inode_id,
+                                            const SystemCall& call) {
   request.data_change = call.data_change;
   // Only a write sends this request from io_submit, although it is unknown whether it appends.
   if (call.data_change == DataChange::kAtOffset || call.data_change == DataChange::kAppend ||
@@ -105,14 +107,14 @@ void Coherence::record_announcing_call(Request& request, InodeId inode_id, const
   }
 }
 
-Result<bool> Coherence::prepare_announced_write(Request& request, client::Operation& operation,
-                                                InodeId inode_id) {
+Result<bool> WriteCoherence::prepare_announced_write(Request& request, client::Operation& operation,
+                                                     InodeId inode_id) {
   // A drain waits only for a write that arrived before it, so a series of writes cannot starve it.
   // But it could wait for the lock of an unknown call, which it has passed only in its last phase.
   const bool may_overtake = request.thread_id == append_states_[inode_id].refused_thread_id;
   const Resize* own = resizes_.find_announced_write(inode_id);
   const bool is_awaited = own != nullptr && own->sequence == request.arrival_sequence;
-  if (!is_awaited && std::ranges::any_of(get_drains(), [&](const Drain& drain) {
+  if (!is_awaited && std::ranges::any_of(coherence_.get_drains(), [&](const Drain& drain) {
         const bool follows_drain =
             request.holds_inode_lock
                 ? drain.phase >= Drain::Phase::kPages ||
@@ -120,13 +122,13 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
                 : drain.phase == Drain::Phase::kWriteBacks;
         return drain.contains_inode(inode_id) && (follows_drain || drain.postpones_announcements());
       })) {
-    return wait_for_drain(request);
+    return coherence_.wait_for_drain(request);
   }
-  if (is_awaited && (!pages_.has_reservation(inode_id) || is_lease_ending())) {
+  if (is_awaited && (!pages_.has_reservation(inode_id) || coherence_.is_lease_ending())) {
     resizes_.end_announced_write(inode_id);
     return requests_.poll_request(request);
   }
-  if (is_lease_ending() || has_erased_page(inode_id)) {
+  if (coherence_.is_lease_ending() || has_erased_page(inode_id)) {
     return requests_.poll_request(request);
   }
   RETURN_IF_ERROR(prepare_last_fill(operation, inode_id, /*size_bytes=*/0));
@@ -172,7 +174,7 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
 }
 
 // Each read begins with a GETATTR after the attributes have been invalidated.
-void Coherence::record_reader(const Request& request, InodeId inode_id) {
+void WriteCoherence::record_reader(const Request& request, InodeId inode_id) {
   constexpr size_t kMaxReaderCount = 256;
   if (const KernelInode* inode = inodes_.find_inode(inode_id);
       inode && inode->mappable_count != 0) {
@@ -186,7 +188,7 @@ void Coherence::record_reader(const Request& request, InodeId inode_id) {
 
 // The call may copy its data over that of another client, below the kernel's size. New reads wait
 // until it has returned. This drops the pages until the earlier reads request no more of them.
-Result<void> Coherence::exclude_readers(Request& request, InodeId inode_id) {
+Result<void> WriteCoherence::exclude_readers(Request& request, InodeId inode_id) {
   constexpr uint8_t kMaxDropCount = 8;  // A mapping can request pages without end.
   const std::array resizes{resizes_.find_locked_resize(inode_id),
                            resizes_.find_refresh_resize(inode_id),
@@ -219,7 +221,7 @@ Result<void> Coherence::exclude_readers(Request& request, InodeId inode_id) {
   return tl::unexpected(Error{kPostponed});
 }
 
-void Coherence::require_current_offset(Request& request, InodeId inode_id) {
+void WriteCoherence::require_current_offset(Request& request, InodeId inode_id) {
   resizes_.end_announced_write(inode_id);
   resizes_.record_lock_holder(request, inode_id);
   request.data_change = DataChange::kAppend;
@@ -227,14 +229,15 @@ void Coherence::require_current_offset(Request& request, InodeId inode_id) {
 }
 
 // The kernel ignores an error of the GETXATTR, but not that of the REMOVEXATTR.
-void Coherence::refuse_announced_write(const Request& request, InodeId inode_id, std::errc code) {
+void WriteCoherence::refuse_announced_write(const Request& request, InodeId inode_id,
+                                            std::errc code) {
   AppendState& state = append_states_[inode_id];
   state.refused_thread_id = request.thread_id;
   state.refusal_code = code;
   replies_.record_reply(request, 0, inode_id);
 }
 
-std::errc Coherence::take_refusal(InodeId inode_id, pid_t thread_id) {
+std::errc WriteCoherence::take_refusal(InodeId inode_id, pid_t thread_id) {
   const auto state = append_states_.find(inode_id);
   return state != append_states_.end() && state->second.refused_thread_id == thread_id
              ? std::exchange(state->second.refusal_code, {})
@@ -242,8 +245,8 @@ std::errc Coherence::take_refusal(InodeId inode_id, pid_t thread_id) {
 }
 
 // The call may change the cached data from `size_bytes` on without a request.
-void Coherence::record_announcement(const Request& request, InodeId inode_id, uint64_t size_bytes,
-                                    bool is_misplaced) {
+void WriteCoherence::record_announcement(const Request& request, InodeId inode_id,
+                                         uint64_t size_bytes, bool is_misplaced) {
   const KernelInode& inode = *inodes_.find_inode(inode_id);
   announced_sizes_[inode_id] = inode.reported.size_bytes;
   if (inode.mappable_count == 0) {
@@ -268,11 +271,11 @@ void Coherence::record_announcement(const Request& request, InodeId inode_id, ui
   if (request.is_held) {
     replies_.record_reply(request, 0, inode_id);
   }
-  std::ignore = begin_lease_timeout();
+  std::ignore = coherence_.begin_lease_timeout();
 }
 
 // Only the current holder of the inode's lock can append at the previous size.
-void Coherence::record_raised_size(InodeId inode_id) {
+void WriteCoherence::record_raised_size(InodeId inode_id) {
   expire_outdated_sizes(inode_id);
   const KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode == nullptr || inode->mappable_count == 0 || inode->former_size_filter == 0) {
@@ -295,7 +298,8 @@ void Coherence::record_raised_size(InodeId inode_id) {
 }
 
 // Precedes a refresh or a fill.
-Result<void> Coherence::follow_announced_write(Request& request, const client::InodeView& view) {
+Result<void> WriteCoherence::follow_announced_write(Request& request,
+                                                    const client::InodeView& view) {
   const Resize* entry = resizes_.find_announced_write(view.inode_id);
   if (entry == nullptr) {
     return {};
@@ -326,8 +330,8 @@ Result<void> Coherence::follow_announced_write(Request& request, const client::I
   return call.is_faulting ? Result<void>() : resizes_.follow_page_truncation(request, write, view);
 }
 
-void Coherence::record_refresh_waiters(InodeId inode_id,
-                                       const std::vector<RequestPointer>& waiters) {
+void WriteCoherence::record_refresh_waiters(InodeId inode_id,
+                                            const std::vector<RequestPointer>& waiters) {
   if (const auto state = append_states_.find(inode_id); state != append_states_.end()) {
     state->second.has_size_waiter = false;
     for (const RequestPointer& request : waiters) {

@@ -18,6 +18,7 @@ class NameCoherence;
 class AttributeCoherence;
 class ResizeTracker;
 class PageCoherence;
+class WriteCoherence;
 class Coherence;
 
 struct CoherenceOptions {
@@ -49,6 +50,7 @@ struct CoherenceContext {
   AttributeCoherence& attributes_;
   ResizeTracker& resizes_;
   PageCoherence& pages_;
+  WriteCoherence& writes_;
   Coherence& coherence_;
 };
 

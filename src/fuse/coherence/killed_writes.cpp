@@ -65,7 +65,7 @@ bool is_writing_other_file(pid_t thread_id, InodeId inode_id) {
 
 // Postpones `fill` while such a write may have held the lock of the inode since before the last
 // raise_size. Fails if that write is stalled.
-Result<void> Coherence::follow_killed_write(Request& fill) {
+Result<void> WriteCoherence::follow_killed_write(Request& fill) {
   const InodeId inode_id = fill.file_id;
   const auto state = append_states_.find(inode_id);
   if (state == append_states_.end() || state->second.raise_sequence == 0 ||

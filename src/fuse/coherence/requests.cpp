@@ -28,9 +28,9 @@ void RequestTracker::start_request(Request& request) {
   }
   resizes_.end_previous_resizes(request);
   if (request.kind == RequestKind::kWriteBack) {
-    coherence_.find_punched_parts(request);
+    writes_.find_punched_parts(request);
   } else if (request.is_truncation) {
-    coherence_.record_announced_size(request);
+    writes_.record_announced_size(request);
   }
 }
 
@@ -61,13 +61,13 @@ void RequestTracker::finish_request(Request& request, std::errc code) {
   names_.record_restart(request);
   if (request.kind == RequestKind::kMutation && !replies_.has_reply(request.thread_id)) {
     if (request.is_truncation) {
-      coherence_.record_failed_truncation(request);
+      writes_.record_failed_truncation(request);
     } else {
       // A removed or renamed dentry stays valid until its thread runs.
       replies_.record_reply(request, 0, 0);
     }
   }
-  coherence_.record_write_result(request, code);
+  writes_.record_write_result(request, code);
   held_request_count_ -= request.is_held ? 1 : 0;
   held_own_request_count_ -= request.is_held_own_request ? 1 : 0;
   resizes_.forget_locked_files(request);
@@ -167,10 +167,10 @@ void RequestTracker::update_activity(InodeId inode_id) {
   const Refresh& refresh = attributes_.get_refresh(inode_id);
   if (activity.held_requests.empty() && refresh.call_count == 0 && !refresh.is_raising_size &&
       !pages_.has_page_job(inode_id) && !names_.is_fenced(inode_id) &&
-      !coherence_.has_erased_page(inode_id)) {
+      !writes_.has_erased_page(inode_id)) {
     activities_.erase(inode_id);
     attributes_.forget_refresh(inode_id);
-    coherence_.forget_misplaced_data(inode_id);
+    writes_.forget_misplaced_data(inode_id);
   }
   coherence_.schedule_drain_review();
 }

@@ -37,7 +37,7 @@ void PageCoherence::review_space_releases() {
     release->kept.has_write =
         resizes_.has_held_lock(file_id) ||
         (resizes_.has_resize(file_id) &&
-         !(release->has_probed_lock && coherence_.release_stalled_write(file_id)));
+         !(release->has_probed_lock && writes_.release_stalled_write(file_id)));
     release->on_done(release->kept);
     release = space_releases_.erase(release);
   }

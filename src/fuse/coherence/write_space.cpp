@@ -30,14 +30,14 @@ bool lacks_space(const Result<void>& result) {
 }  // namespace
 
 // Sets `request.writing_call` and `request.write_range` if the call may write into a hole.
-Result<void> Coherence::find_write_range(Request& request, InodeId inode_id) {
+Result<void> WriteCoherence::find_write_range(Request& request, InodeId inode_id) {
   if (request.is_classified || inodes_.find_inode(inode_id)->mappable_count == 0 ||
       !client_->may_have_holes(inode_id)) {
     return {};
   }
   const SystemCall call = kernel_.read_system_call(request.thread_id);
   if (call.kind == SystemCallKind::kRunning) {
-    context_.start_timer(kSleepPollInterval, requests_.make_resume_task(request));
+    start_timer(kSleepPollInterval, requests_.make_resume_task(request));
     return tl::unexpected(Error{kPostponed});
   }
   request.is_classified = true;
@@ -62,8 +62,8 @@ Result<void> Coherence::find_write_range(Request& request, InodeId inode_id) {
 }
 
 // Follows record_announcement in the same attempt. Returns false if the call must fail.
-Result<bool> Coherence::reserve_announced_write(Request& request, client::Operation& operation,
-                                                InodeId inode_id) {
+Result<bool> WriteCoherence::reserve_announced_write(Request& request, client::Operation& operation,
+                                                     InodeId inode_id) {
   if (!request.writing_call || !pages_.has_reservation(inode_id) ||
       !client_->may_have_holes(inode_id)) {
     return true;
@@ -98,7 +98,7 @@ Result<bool> Coherence::reserve_announced_write(Request& request, client::Operat
 
 // The reply to `write` lets the kernel copy the next part of its call. If the range of that call is
 // unknown, `write` takes the held space, and the same amount is held again.
-Result<void> Coherence::reserve_next_part(Request& write, client::Operation& operation) {
+Result<void> WriteCoherence::reserve_next_part(Request& write, client::Operation& operation) {
   const InodeId inode_id = write.file_id;
   const Resize* call = resizes_.find_announced_write(inode_id);
   if (call == nullptr || !call->has_unknown_range) {
@@ -118,7 +118,7 @@ Result<void> Coherence::reserve_next_part(Request& write, client::Operation& ope
 
 // Admits a write without space, whose unknown range may need none. Its pages are dropped before the
 // copy, and the overdraft covers later stores to them, because one file at a time has such pages.
-Result<void> Coherence::admit_unreserved_write(Request& request, InodeId inode_id) {
+Result<void> WriteCoherence::admit_unreserved_write(Request& request, InodeId inode_id) {
   if (unreserved_write_.first != 0 && unreserved_write_.first != inode_id) {
     return requests_.poll_request(request);
   }
@@ -140,7 +140,7 @@ Result<void> Coherence::admit_unreserved_write(Request& request, InodeId inode_i
 
 // A write that sleeps on its buffer would make the shard wait for its held space until the timeout
 // of the recall. Returns whether it continues without that space, as after admit_unreserved_write.
-bool Coherence::release_stalled_write(InodeId inode_id) {
+bool WriteCoherence::release_stalled_write(InodeId inode_id) {
   const Resize* write = resizes_.find_announced_write(inode_id);
   if (write == nullptr || !write->has_unknown_range || unreserved_write_.first != 0 ||
       client_->get_overdraft_state(inode_id) == proto::OVERDRAFT_EXHAUSTED) {
@@ -154,7 +154,7 @@ bool Coherence::release_stalled_write(InodeId inode_id) {
   return true;
 }
 
-void Coherence::record_unreserved_write(InodeId inode_id, uint64_t sequence) {
+void WriteCoherence::record_unreserved_write(InodeId inode_id, uint64_t sequence) {
   unreserved_write_ = {inode_id, sequence};
   kernel_.pass_inode_lock(inode_id, [this, write = unreserved_write_] {
     pages_.drop_pages(write.first, kAllPages, [this, write] {
@@ -165,7 +165,7 @@ void Coherence::record_unreserved_write(InodeId inode_id, uint64_t sequence) {
   });
 }
 
-void Coherence::record_write_back(const Request& write_back, std::string_view data) {
+void WriteCoherence::record_write_back(const Request& write_back, std::string_view data) {
   const ByteRange& range = write_back.range;
   resizes_.record_written_back_range(write_back);
   if (unreserved_write_.first != write_back.file_id) {
@@ -190,7 +190,7 @@ void Coherence::record_write_back(const Request& write_back, std::string_view da
 // Follows the ENOSPC of `range`, a prefix of `write`, and returns whether `write` will be resumed.
 // The write-back of a dirty page applies the data below the kernel's size even after an error.
 // Restoring the previous bytes would undo stores, so the count must include each such page.
-bool Coherence::retry_refused_write(Request& write, const ByteRange& range) {
+bool WriteCoherence::retry_refused_write(Request& write, const ByteRange& range) {
   uint64_t end_offset = inodes_.find_inode(write.file_id)->reported.size_bytes;
   if (range.end <= end_offset) {
     if (unreserved_write_.first != write.file_id || write.may_overdraw) {
@@ -212,13 +212,13 @@ bool Coherence::retry_refused_write(Request& write, const ByteRange& range) {
     write.short_write_bytes = end_offset - range.begin;
   }
   write.is_loading = true;
-  context_.post_task(requests_.make_resume_task(write));
+  post_task(requests_.make_resume_task(write));
   return true;
 }
 
 // Returns the end of the last page in `range` that has been written back or may still be, or 0.
 // After drop_unlocked_pages, only a partial last page that a fill has made valid can be dirty.
-uint64_t Coherence::find_exposed_end_offset(const Request& write, const ByteRange& range) {
+uint64_t WriteCoherence::find_exposed_end_offset(const Request& write, const ByteRange& range) {
   if (const std::optional<ByteRange> page = pages_.find_locked_page(write);
       page && page->begin < range.end && pages_.may_have_pages(write.file_id, *page) &&
       overlaps_any(filled_ranges_[write.file_id], *page)) {

@@ -49,7 +49,8 @@ void store_next_buffer(fuse_req_t handle, const DirectReadPointer& read) {
                                          client::Operation& operation) -> Result<void> {
     FuseAdapter& adapter = get_adapter(request.handle);
     RETURN_IF_ERROR(adapter.get_process_checks().check_mutation(request));
-    RETURN_IF_ERROR(adapter.get_coherence().store_data(request, operation, read->get_data(buffer)));
+    RETURN_IF_ERROR(adapter.get_coherence().get_writes().store_data(request, operation,
+                                                                    read->get_data(buffer)));
     store_next_buffer(request.handle, read);
     return {};
   };

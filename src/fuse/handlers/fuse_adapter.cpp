@@ -112,7 +112,7 @@ void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info&
   const OpenFile file{.inode_id = inode_id,
                       .discard_count = client_->get_discard_count(),
                       .saved_change_count = inode == nullptr ? 0 : inode->change_count,
-                      .mode = coherence_.open_file(thread_id, inode_id, info.flags),
+                      .mode = coherence_.get_writes().open_file(thread_id, inode_id, info.flags),
                       .node_id = channel_.get_node_id(inode_id),
                       .opener_thread_id = thread_id,
                       .may_change_file = (info.flags & (O_ACCMODE | O_CREAT)) != O_RDONLY};
@@ -136,7 +136,7 @@ void FuseAdapter::close_file(InodeId inode_id, uint64_t file_handle) {
   if (const auto node = open_files_.extract(file_handle)) {
     const OpenFile& file = node.mapped();
     if (!channel_.get_node_ids().is_revoked(file.node_id)) {
-      coherence_.close_file(inode_id, file.mode);
+      coherence_.get_writes().close_file(inode_id, file.mode);
     }
     if (options_.page_expiry != nullptr) {
       options_.page_expiry->remove_handle(file.node_id);

@@ -19,11 +19,12 @@ Result<bool> WriteAnnouncer::announce_write(FuseRequest& request, client::Operat
       return true;
     }
     if (!std::exchange(is_repeated_, true)) {
-      coherence.require_current_offset(request, inode_id);
+      coherence.get_writes().require_current_offset(request, inode_id);
     }
-    return coherence.announce_write(request, operation, inode_id);
+    return coherence.get_writes().announce_write(request, operation, inode_id);
   }
-  ASSIGN_OR_RETURN(const bool is_accepted, coherence.announce_write(request, operation, inode_id));
+  ASSIGN_OR_RETURN(const bool is_accepted,
+                   coherence.get_writes().announce_write(request, operation, inode_id));
   const bool is_asynchronous =
       request.data_change == DataChange::kUnknown &&
       parse_write_position(read_call_text(request.thread_id), /*has_append_flag=*/false) ==
