@@ -54,11 +54,11 @@ Result<bool> WriteCoherence::admit_announcement(Request& request, client::Operat
     // Each truncation can sleep on a fill and restart the drain, so a series would exhaust its
     // restarts. This request precedes the truncation's lock, and delays no write-back.
     if (inode->mappable_count != 0 &&
-        std::ranges::any_of(coherence_.get_drains(), [&](const Drain& drain) {
+        std::ranges::any_of(recalls_.get_drains(), [&](const Drain& drain) {
           return drain.restart_count > 1 && drain.contains_inode(inode_id);
         })) {
       PROBE("fuse.truncation_follows_drain");
-      return coherence_.wait_for_drain(request);
+      return recalls_.wait_for_drain(request);
     }
     return true;
   }
@@ -79,8 +79,8 @@ bool WriteCoherence::is_ready_for_write(client::Operation& operation, InodeId in
   }
   const auto state = append_states_.find(inode_id);
   return inodes_.find_inode(inode_id)->mappable_count == 0 ||
-         (pages_.has_reservation(inode_id) && !coherence_.is_lease_ending() &&
-          !coherence_.is_draining(inode_id, Drain::Phase::kResizes) && !has_erased_page(inode_id) &&
+         (pages_.has_reservation(inode_id) && !recalls_.is_lease_ending() &&
+          !recalls_.is_draining(inode_id, Drain::Phase::kResizes) && !has_erased_page(inode_id) &&
           (state == append_states_.end() || state->second.raise_sequence == 0));
 }
 
@@ -114,7 +114,7 @@ Result<bool> WriteCoherence::prepare_announced_write(Request& request, client::O
   const bool may_overtake = request.thread_id == append_states_[inode_id].refused_thread_id;
   const Resize* own = resizes_.find_announced_write(inode_id);
   const bool is_awaited = own != nullptr && own->sequence == request.arrival_sequence;
-  if (!is_awaited && std::ranges::any_of(coherence_.get_drains(), [&](const Drain& drain) {
+  if (!is_awaited && std::ranges::any_of(recalls_.get_drains(), [&](const Drain& drain) {
         const bool follows_drain =
             request.holds_inode_lock
                 ? drain.phase >= Drain::Phase::kPages ||
@@ -122,13 +122,13 @@ Result<bool> WriteCoherence::prepare_announced_write(Request& request, client::O
                 : drain.phase == Drain::Phase::kWriteBacks;
         return drain.contains_inode(inode_id) && (follows_drain || drain.postpones_announcements());
       })) {
-    return coherence_.wait_for_drain(request);
+    return recalls_.wait_for_drain(request);
   }
-  if (is_awaited && (!pages_.has_reservation(inode_id) || coherence_.is_lease_ending())) {
+  if (is_awaited && (!pages_.has_reservation(inode_id) || recalls_.is_lease_ending())) {
     resizes_.end_announced_write(inode_id);
     return requests_.poll_request(request);
   }
-  if (coherence_.is_lease_ending() || has_erased_page(inode_id)) {
+  if (recalls_.is_lease_ending() || has_erased_page(inode_id)) {
     return requests_.poll_request(request);
   }
   RETURN_IF_ERROR(prepare_last_fill(operation, inode_id, /*size_bytes=*/0));
@@ -271,7 +271,7 @@ void WriteCoherence::record_announcement(const Request& request, InodeId inode_i
   if (request.is_held) {
     replies_.record_reply(request, 0, inode_id);
   }
-  std::ignore = coherence_.begin_lease_timeout();
+  std::ignore = recalls_.begin_lease_timeout();
 }
 
 // Only the current holder of the inode's lock can append at the previous size.

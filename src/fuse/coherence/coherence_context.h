@@ -19,7 +19,7 @@ class AttributeCoherence;
 class ResizeTracker;
 class PageCoherence;
 class WriteCoherence;
-class Coherence;
+class RecallSequencer;
 
 struct CoherenceOptions {
   uint64_t max_name_count = UINT64_MAX;  // See InodeTable.
@@ -51,7 +51,7 @@ struct CoherenceContext {
   ResizeTracker& resizes_;
   PageCoherence& pages_;
   WriteCoherence& writes_;
-  Coherence& coherence_;
+  RecallSequencer& recalls_;
 };
 
 }  // namespace epochfs::fuse

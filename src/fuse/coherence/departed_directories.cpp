@@ -50,7 +50,7 @@ tl::unexpected<Error> WatchUpdater::revoke_subtree(AccessUpdate& update) {
     revoke_directories(directory_ids, resume);
   };
   post_task(
-      [this, ranges, on_invalidated] { coherence_.start_invalidation(ranges, on_invalidated); });
+      [this, ranges, on_invalidated] { recalls_.start_invalidation(ranges, on_invalidated); });
   return tl::unexpected(Error{kPostponed});
 }
 

@@ -18,7 +18,7 @@ constexpr Duration kTimeoutMargin = std::chrono::milliseconds(250);
 }  // namespace
 
 // Returns how long the kernel may rely on the lease for a reply that is made now.
-Duration Coherence::begin_lease_timeout() {
+Duration RecallSequencer::begin_lease_timeout() {
   const Duration remaining = client_->get_remaining_lease_duration();
   write_back_margin_ = std::max(write_back_margin_, remaining / 3);
   cache_expiry_time_ = std::max(cache_expiry_time_, runtime_.get_time() + remaining);
@@ -29,13 +29,13 @@ Duration Coherence::begin_lease_timeout() {
   return std::max(remaining, kTimeoutMargin) - kTimeoutMargin;
 }
 
-bool Coherence::is_lease_ending() const {
+bool RecallSequencer::is_lease_ending() const {
   const Duration remaining = client_->get_remaining_lease_duration();
   return remaining > Duration::zero() && remaining <= write_back_margin_;
 }
 
 // Timeouts do not cover mapped pages, and the kernel does not count them down during a suspend.
-void Coherence::check_lease() {
+void RecallSequencer::check_lease() {
   if (const Duration remaining = client_->get_remaining_lease_duration();
       remaining > write_back_margin_) {
     lease_timer_.start_once(remaining - write_back_margin_, [this] { check_lease(); });
@@ -56,7 +56,7 @@ void Coherence::check_lease() {
 }
 
 // Drains `file_ids` one after another, from the last, until the lease is renewed or lapses.
-void Coherence::drain_next_file(const std::shared_ptr<std::vector<InodeId>>& file_ids) {
+void RecallSequencer::drain_next_file(const std::shared_ptr<std::vector<InodeId>>& file_ids) {
   while (!file_ids->empty() && is_lease_ending()) {
     const InodeId file_id = file_ids->back();
     file_ids->pop_back();
@@ -71,7 +71,7 @@ void Coherence::drain_next_file(const std::shared_ptr<std::vector<InodeId>>& fil
 // An update can need leases and the locks of directories, which a cut office can block for any
 // time. The servers would expire a session that leaves it unanswered for longer than the lease
 // period.
-TimePoint Coherence::get_update_deadline() const {
+TimePoint RecallSequencer::get_update_deadline() const {
   return runtime_.get_time() +
          std::max(client_->get_remaining_lease_duration(), write_back_margin_);
 }

@@ -168,11 +168,11 @@ Result<void> NameCoherence::confirm_moved_entry(Request& request, client::Operat
   const auto is_parent_range = [&](const KeyRange& range) {
     return range.overlaps(make_object_range(parent_id));
   };
-  if (std::ranges::any_of(coherence_.get_drains(), [&](const Drain& drain) {
+  if (std::ranges::any_of(recalls_.get_drains(), [&](const Drain& drain) {
         return drain.phase != Drain::Phase::kResizes &&
                std::ranges::any_of(drain.ranges, is_parent_range);
       })) {
-    return coherence_.wait_for_drain(request);  // That recall would not wait for the thread.
+    return recalls_.wait_for_drain(request);  // That recall would not wait for the thread.
   }
   moved.is_absent = !child && child.error().code == std::errc::no_such_file_or_directory;
   requests_.hold_request(request);  // A recall waits only for the threads of held requests.

@@ -132,7 +132,7 @@ Result<EntryReply> NameCoherence::look_up_inode(Request& request, client::Operat
 EntryReply NameCoherence::make_entry(const Request& request, InodeId parent_id,
                                      std::string_view name,
                                      const std::optional<client::InodeView>& child) {
-  const Duration lease_timeout = coherence_.begin_lease_timeout();
+  const Duration lease_timeout = recalls_.begin_lease_timeout();
   const auto contention_end_time = contention_end_times_.find(parent_id);
   bool is_cached = lease_timeout > Duration::zero() &&
                    !attributes_.has_uncertain_access(parent_id) &&
@@ -221,7 +221,7 @@ void NameCoherence::record_rename(const Request& request, InodeId source_parent_
   const auto expire_moved_name = [&](InodeId old_parent_id, InodeId new_parent_id,
                                      std::string_view new_name) {
     const KernelInode* old_parent = inodes_.find_inode(old_parent_id);
-    if ((old_parent != nullptr && coherence_.is_invalidating(*old_parent)) ||
+    if ((old_parent != nullptr && recalls_.is_invalidating(*old_parent)) ||
         is_fenced(old_parent_id)) {
       fence_directory(new_parent_id, {std::string(new_name)});
     }

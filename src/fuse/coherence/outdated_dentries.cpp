@@ -83,7 +83,7 @@ void NameCoherence::invalidate_misapplied_inodes(const Request& request) {
     if (inodes_.find_inode(inode_id) != nullptr) {
       replies_.invalidate_attributes(inode_id);
       post_task([this, inode_id] {
-        coherence_.start_invalidation({make_key_range(inode_id, kAccessPosition)}, [] {});
+        recalls_.start_invalidation({make_key_range(inode_id, kAccessPosition)}, [] {});
       });
     }
   }

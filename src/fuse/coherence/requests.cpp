@@ -155,8 +155,8 @@ void RequestTracker::schedule_poll() {
     poll_clock_ += std::min(runtime_.get_time() - start_time, kMaxCountedPollInterval);
     pages_.review_space_releases();
     resume_requests(polled_requests_);
-    coherence_.review_drains();
-    coherence_.review_invalidations();
+    recalls_.review_drains();
+    recalls_.review_invalidations();
   });
 }
 
@@ -172,7 +172,7 @@ void RequestTracker::update_activity(InodeId inode_id) {
     attributes_.forget_refresh(inode_id);
     writes_.forget_misplaced_data(inode_id);
   }
-  coherence_.schedule_drain_review();
+  recalls_.schedule_drain_review();
 }
 
 bool RequestTracker::has_held_request(InodeId file_id,

@@ -25,8 +25,7 @@ void AttributeCoherence::start_shrink(InodeId inode_id, const proto::Status& sta
   *file->mutable_status() = status;
   start_refresh(inode_id, /*thread_id=*/0);
   refreshes_.at(inode_id).shrunk_file = file;
-  poll_shrink(file, runtime_.get_time() + kShrinkTimeout, coherence_.get_update_deadline(),
-              on_done);
+  poll_shrink(file, runtime_.get_time() + kShrinkTimeout, recalls_.get_update_deadline(), on_done);
 }
 
 // The refresh can need a page or the lock of a directory, whose holder may be waiting for the

@@ -86,7 +86,7 @@ void WatchUpdater::update_access(InodeId inode_id, const Task& on_done) {
   update->inode_id = inode_id;
   update->on_done = on_done;
   update->old_path_ids = inodes_.list_path_ids(inode_id);
-  update->deadline = coherence_.get_update_deadline();
+  update->deadline = recalls_.get_update_deadline();
   requests_.start_request(*update);
   run_access_update(update);
   poll_access_update(update);
@@ -195,7 +195,7 @@ void WatchUpdater::record_cancelled_change(const Request& request) {
              file_id = attributes_id != 0 ? attributes_id : request.file_id,
              has_watchers = request.has_watchers] {
     if (attributes_id != 0) {
-      coherence_.start_invalidation({make_key_range(attributes_id, kAccessPosition)}, [] {});
+      recalls_.start_invalidation({make_key_range(attributes_id, kAccessPosition)}, [] {});
     }
     if (has_watchers) {
       client_->run_operation([inode_ids](client::Operation& operation) {
