@@ -53,6 +53,7 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 ## The kernel interface
 
 - [Keeping the kernel's caches coherent](kernel-interface.md)
+- [Splitting `Coherence` by state](coherence-split.md)
 - [The cost of the kernel interface](kernel-performance.md)
 - [A build on saturated CPUs](saturated-cpus.md)
 - [Shared writable mappings](shared-mappings.md)
