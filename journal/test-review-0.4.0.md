@@ -1,6 +1,6 @@
 # Review of the tests that 0.4.0 changes
 
-A model that wrote none of the changes compared the tests with those of 0.3.0 (8f69444d): the test names, `bugs.txt`,
+A model that wrote none of the changes compared the tests of 77246899 with those of 0.3.0 (8f69444d): the test names, `bugs.txt`,
 `test.sh`, and the diff of each changed or deleted test. A test may give way to a test of a refusal only if its
 configuration is now refused: a daemon without root, a caller outside its PID namespace, or a peer before 0.3.0.
 A verdict without a run count comes from reading.
@@ -23,7 +23,7 @@ The restored script of bug 655 took 43 s, against 7 s on 0.3.0. While its append
 another mount took 12 s instead of 0.25 s. That was bug 1070; with its fix the script takes 8 s.
 
 Restoring the draws for all seeds passed the whole range of `test.sh` once. It was not kept, because it hid the failure of seed
-6000000621, which is the test of a fix.
+6000000621, which was then the only test of a fix.
 
 ## Still weaker
 
@@ -37,8 +37,7 @@ Restoring the draws for all seeds passed the whole range of `test.sh` once. It w
   tests of an upgrade. Bug 137 keeps its unit test. No test runs a real binary before 0.3.0; its refusal is simulated.
 - **The cluster simulation** has one more fault kind, so its seeds denote other scenarios. It has no list of recorded seeds.
   In a seed with injected damage, its concurrent `fsck` ignores every `cannot check`. The final audit is as strict as before.
-  Its clients no longer work in format versions 1 and 2, which only refused releases did. The author of the repair reported that
-  seeds 10002 and 30431, outside the range of `test.sh`, now fail for that reason: nothing drains a server that is lost before the upgrade.
+  Its clients no longer work in format versions 1 and 2, which only refused releases did.
 
 ## Accepted
 
@@ -54,4 +53,5 @@ Restoring the draws for all seeds passed the whole range of `test.sh` once. It w
 | Tests of bugs 746, 886, 900 and 901 expect `ESTALE` | The behavior changed on purpose. They still reject a false path and an escape through `..`. |
 | The lock checker lets a lock outlast its session | Only one that nobody took, and only if no epoch was discarded. |
 | `NoStoreBesideARefusedAsynchronousWriteIsLost` also accepts a success | The write may now use the overdraft. The test checks the content for either result. |
+| The simulation restarts a lost server that a new cluster awaits (seeds 10002 and 30431) | That wait is documented. It applies only before the first session, and the calls must then finish. |
 | The kernel model's checker | It only lost exemptions. |
