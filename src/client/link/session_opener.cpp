@@ -205,6 +205,7 @@ void SessionOpener::handle_open_reply(const proto::Message& reply) {
   session_.credential = state.credential();
   session_.lease_duration = std::chrono::milliseconds(state.lease_duration_ms());
   session_.server_time_ns = state.server_time_ns();
+  session_.link->set_handlers({});  // The link outlives this object.
   std::exchange(on_opened_, nullptr)(std::move(session_));
 }
 
