@@ -67,9 +67,11 @@ class HotRecall {
     RETURN_IF_ERROR(context_.start_clients(waiters_, get_waiter_count(),
                                            std::bind_front(&HotRecall::access_epoch, this)));
     RETURN_IF_ERROR(waiters_.wait_for_phase_end());
-    RETURN_IF_ERROR(mount_point.empty() ? Result<void>() : create_files(mount_point));
     LiveTraffic live(context_);
     RETURN_IF_ERROR(live.start_traffic());
+    // The recall must follow at once: a mount flushes and lowers an idle lease on another session's
+    // directory.
+    RETURN_IF_ERROR(mount_point.empty() ? Result<void>() : create_files(mount_point));
     ASSIGN_OR_RETURN(const HolderStatus initial_status, get_holder_status(mount_point));
     RETURN_IF_ERROR(context_.machines.wait_for_machines());
 
