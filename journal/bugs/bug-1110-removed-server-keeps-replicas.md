@@ -21,7 +21,8 @@ ever was rejected, because their addresses may be reused.
 
 ## Tests
 
-`ServerChange.RemovedServerWithAnEmptyDiskErasesItsReplicas`.
+`ServerChange.RemovedServerWithAnEmptyDiskErasesItsReplicas`. The fix removed the trigger of bugs 673 and 730, so their scripts now also keep the
+removed server from reaching the added ones.
 
 ## Limit
 

@@ -6,10 +6,8 @@ Expected: `status` reports no outage, and the other commands know the added serv
 Control: server 0 stays stopped.
 """
 
-import shutil
-
 from support.cluster import start_cluster
-from support.processes import require_within
+from support.removed_server import start_emptied_server
 from support.runner import IS_CONTROL, run_reproducer
 
 
@@ -29,14 +27,7 @@ def run_case():
         cluster.stop_node("server-0")
         cluster.stop_node("server-1")
         if not IS_CONTROL:
-            shutil.rmtree(cluster.get_data_path("server-0"))
-            log_offset = len(cluster.read_log("server-0"))
-            cluster.start_node("server-0")
-            require_within(
-                lambda: "the shard waits for" in cluster.read_log("server-0")[log_offset:],
-                90,
-                "the warning of server 0",
-            )
+            start_emptied_server(cluster)
         status = cluster.run_admin("status", check=False)
         declaration = cluster.run_admin("declare-lost", 4, check=False)
         eviction = cluster.run_admin("evict", "--site=added", check=False)

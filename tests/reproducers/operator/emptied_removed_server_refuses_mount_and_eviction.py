@@ -7,11 +7,9 @@ Expected: the mount starts, and `evict` reaches the shard, which refuses because
 active. Control: server 0 stays stopped.
 """
 
-import shutil
-
 from support.cluster import start_cluster
 from support.mounts import start_mount
-from support.processes import require_within
+from support.removed_server import start_emptied_server
 from support.runner import IS_CONTROL, run_reproducer
 
 SHARD_ID_SHIFT = 48
@@ -40,14 +38,7 @@ def run_case():
         cluster.stop_node("server-0")
         cluster.stop_node("server-1")
         if not IS_CONTROL:
-            shutil.rmtree(cluster.get_data_path("server-0"))
-            log_offset = len(cluster.read_log("server-0"))
-            cluster.start_node("server-0")
-            require_within(
-                lambda: "the shard waits for" in cluster.read_log("server-0")[log_offset:],
-                90,
-                "the warning of server 0",
-            )
+            start_emptied_server(cluster)
         eviction = cluster.run_admin("evict", f"--session={session_id}", check=False)
         print(eviction.stderr, end="")
         actual = {"evict reaches the shard": "is active" in eviction.stderr, "mount starts": True}

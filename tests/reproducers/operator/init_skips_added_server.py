@@ -25,7 +25,8 @@ def run_case():
         cluster.run_admin("status", "--wait=100s")
 
         new_address = f"{old_address.split(':')[0]}:7900"
-        config_path.write_text(config_path.read_text().replace(old_address, new_address))
+        text = config_path.read_text().replace(old_address, new_address)
+        config_path.write_text(f"previous_servers = {[old_address]}\n{text}")
         result = run_epochfs("init", config_path, setup_path)
         print(result.stdout + result.stderr, end="")
         copy_path = setup_path / "server-1/cluster.toml"
