@@ -2,7 +2,7 @@
 # Usage: test_stock_system.sh PACKAGE [PYTEST_ARGUMENT...]
 # Boots Debian 12 with its Linux 6.12 and systemd under QEMU, without a network, and installs PACKAGE
 # from scripts/package.sh. The guest runs tests/stock_system/run_tests.sh.
-# Set QEMU_ACCELERATOR=kvm on a host with hardware virtualization.
+# Set QEMU_ACCELERATOR=kvm and QEMU_CPU_COUNT on a host with hardware virtualization.
 set -euo pipefail
 package=$(realpath -e -- "${1:?Usage: test_stock_system.sh PACKAGE [PYTEST_ARGUMENT...]}")
 cd "$(dirname "$0")/.."
@@ -34,7 +34,8 @@ mkfs.ext4 -q -d "$root_directory" "$run_directory/root.img" 24G >/dev/null
 mkfs.ext4 -q -d "$run_directory/input" "$run_directory/input.img" 1G >/dev/null
 
 # With several emulation threads, QEMU 7.2 crashes a kernel that patches its own code.
-timeout 2h qemu-system-x86_64 -accel "${QEMU_ACCELERATOR:-tcg,thread=single}" -cpu Nehalem,+aes,+pclmulqdq -smp 2 -m 8G -nic none \
+timeout 2h qemu-system-x86_64 -accel "${QEMU_ACCELERATOR:-tcg,thread=single}" -cpu Nehalem,+aes,+pclmulqdq \
+  -smp "${QEMU_CPU_COUNT:-2}" -m 8G -nic none \
   -display none -serial file:build-stock-system/console.log -serial stdio \
   -kernel "$root_directory/vmlinuz" -initrd "$root_directory/initrd.img" \
   -append "root=/dev/vda rw console=ttyS0" \

@@ -15,6 +15,8 @@ echo "Linux $(uname -r), system state: $(systemctl is-system-running --wait)"
 sysctl --quiet vm.dirty_writeback_centisecs=0
 if [[ -e $EPOCHFS_BINARY ]]; then
   run_pytest tests/stock_system/test_second_boot.py
+  systemctl stop mnt-shared.mount
+  systemctl stop epochfs-edge epochfs-server
   run_pytest -m calls_sync tests/cluster/test_mount_command.py
   run_pytest -m "not calls_sync" \
     tests/cluster/test_{appends,cached_attributes,callers,coherence,locks,mappings,posix}.py \
