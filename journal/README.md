@@ -104,6 +104,7 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 - [Review of the tests that 0.4.0 changes](test-review-0.4.0.md)
 - [Design review](design-review.md)
 - [Last checks of 0.3.0](final-checks.md)
+- [Checks of 0.4.0](checks-0.4.0.md)
 - [The known issues of 0.3.0](known-issues-0.3.0.md)
 - [A stock system under QEMU](stock-system.md)
 - [The duration of test.sh](test-time.md)

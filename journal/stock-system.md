@@ -15,8 +15,14 @@ file system gets the package's dependencies from `mmdebstrap`, and is cached by 
   and the test reads that line.
 - A directory that a service created at shutdown was missing in the first run. That service ran `mkdir` from a `SIGTERM` trap, and systemd probably signaled the
   new process too; its log was not kept. With `ExecStop`, the directory is there.
-- `test_sync_saves[relay]` failed with the periodic write-back on. Before Linux 6.18 that write-back saves too, and emulation is slow enough for it to
-  precede the test's check for unsaved work. The guest now disables it.
+- `test_sync_saves[relay]` failed with the periodic write-back on. Before Linux 6.18 that write-back saves too, and under emulation it probably
+  preceded the test's check for unsaved work. The guest now disables it.
+
+## Results
+
+The nine tests of both boots pass with one emulation thread. The script's cluster tests then fail, because a local cluster does not start within its
+timeouts there. With six threads, both `sync` tests and the first 15 coherence tests passed, before the kernel crashed at an `int3` again. So the whole
+script has not passed yet. It needs working KVM or another QEMU.
 
 ## Not done
 
