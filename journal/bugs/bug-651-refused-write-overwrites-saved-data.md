@@ -1,6 +1,6 @@
 # Bug 651: a write that fails with ENOSPC overwrites saved data
 
-Status: fixed. For a write with an unknown range, that holds while the overdraft lasts.
+Status: fixed. For a write with an unknown range, that holds while the overdraft lasts; the rest is a [limit](#the-limit).
 
 Found by an independent tester (a model).
 
@@ -28,13 +28,25 @@ it from the overdraft up to the last page that was written back since its admiss
 which includes the stores. The drop omits a partial last page, as bug 655 requires, so that page counts as dirty if a fill may
 have made it valid. Without any such page the call fails, and uses no overdraft.
 
-## What remains
+## The limit
 
-By the code, the call can still change bytes beyond its count in a dirty page. None of these was reproduced:
+One write with an unknown range continues past a part of 1 MiB on a full file system only if a mapping stores to the last page of that part during
+the call. If that happens part after part until the overdraft is exhausted, the next part fails, and each of its pages that gets a store is still applied.
+`DISABLED_AnAsynchronousWriteBeyondTheOverdraftChangesOnlyItsCount` in the kernel model shows it: the call returns 8 MiB, and 4,095 further bytes change.
+A write that fails for another reason than space is bug 25.
 
-- One write with an unknown range and the stores beside it exceed the session's overdraft of at least 4 MiB. It continues past a
-  part of 1 MiB only if the last page of that part is dirty.
-- The write fails for another reason than space (bug 25).
+No daemon can both admit such a write without space and keep its count exact. In fs/fuse/file.c of Linux 6.12:
+
+1. The only request between `fuse_cache_write_iter` and the first copy comes from `file_remove_privs`, and has no range.
+2. `fuse_fill_write_pages` marks each full page as valid and unlocks it before the WRITE. A mapping then stores to it without a request.
+3. `fuse_perform_write` copies the next part as soon as a WRITE returns its full count. No flag marks the last part, and a call has up to 2 GiB.
+4. So the daemon can end the call only by refusing bytes that are already copied. `fuse_send_write_pages` then clears the valid flag of their pages, but not
+   the dirty flag.
+5. The write-back carries the whole page. A byte that equals the refused data may also be a store of that value. Keeping it can apply the write, and restoring
+   it can undo a store.
+
+The one way out is to refuse the call in step 1 unless every hole of the file is reserved. The daemon does that once the overdraft is exhausted. As the general
+rule, it would give `ENOSPC` for each asynchronous overwrite in a disk image whose holes exceed the free space, with no mapping at all.
 
 ## Failed attempts
 
@@ -53,7 +65,7 @@ of a block. It raised the median overwrite of 4 KiB in a sparse file from 108 to
 `ENOSPC`; it now also accepts a short count, and compares the whole file with that count and the store. It passes
 with `--after-hole`, `--write` and `--writev` too, and so does `refused_write_in_partial_block_overwrites_data.py`.
 `tests/kernel_model/full_file_system_test.cpp` covers the tail of a block, a spliced write, and the second part of an
-asynchronous one. Its three tests named `*ChangesOnlyItsCount` store during a write with an unknown range.
+asynchronous one. Its tests named `*ChangesOnlyItsCount` store during a write with an unknown range.
 
 ## Cost
 

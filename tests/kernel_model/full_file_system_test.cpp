@@ -180,6 +180,35 @@ class FullFileSystem : public testing::TestWithParam<int> {
     EXPECT_TRUE(actual == expected);
   }
 
+  // An asynchronous write has `part_count` requests, and a store follows the copy of each last
+  // page. Exactly the returned count must have the data of the write.
+  void check_store_to_each_part(uint64_t part_count) {
+    const File& file = add_sparse_file(part_count * kMiB);
+    for (uint64_t end_offset = kMiB; end_offset <= part_count * kMiB; end_offset += kMiB) {
+      ASSERT_OK(remote_.write_file(get_path(0), end_offset - 1, "o"));
+    }
+    fill_file_system();
+    uint64_t written_bytes = 0;
+    bool has_returned = false;
+    start_thread([&] {
+      machine_.scheduler.get_current_thread().write_call_number = SYS_io_uring_enter;
+      std::ignore = write_file(file, 0, std::string(part_count * kMiB, 'w'), written_bytes);
+      has_returned = true;
+    });
+    run_thread([&] {
+      for (uint64_t offset = kMiB - 1; !has_returned; offset += kMiB) {
+        machine_.scheduler.wait_until("copy", [&] {
+          return has_returned || file.get_inode().pages.contains(offset / kPageBytes);
+        });
+        ASSERT_TRUE(has_returned || store_byte(file, offset));
+      }
+      ASSERT_OK(sync_file(file));
+    });
+    EXPECT_GE(written_bytes, 3 * kMiB);
+    EXPECT_EQ(std::ranges::count(remote_.read_file(get_path(0)).value(), 'w'),
+              written_bytes - (written_bytes / kMiB));
+  }
+
   SimulatedCluster cluster_{{.server_count = 1,
                              .shard_count = 1,
                              .edge_count = 0,
@@ -267,6 +296,15 @@ TEST_P(FullFileSystem, AnAsynchronousWriteIntoAFilledLastPageChangesOnlyItsCount
   run_thread([&] { ASSERT_OK(sync_file(file)); });
   expected.replace(0, written_bytes, written_bytes, 'w')[kBlockBytes + 8] = 's';
   EXPECT_TRUE(remote_.read_file(get_path(0)) == expected);
+}
+
+TEST_P(FullFileSystem, AnAsynchronousWriteOfThreePartsBesideStoresChangesOnlyItsCount) {
+  check_store_to_each_part(3);
+}
+
+// Shows the limit that remains of bug 651, and therefore fails.
+TEST_P(FullFileSystem, DISABLED_AnAsynchronousWriteBeyondTheOverdraftChangesOnlyItsCount) {
+  check_store_to_each_part(12);
 }
 
 TEST_P(FullFileSystem, AnAsynchronousWriteWithoutStoresUsesNoOverdraft) {

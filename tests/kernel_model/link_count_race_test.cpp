@@ -1,5 +1,7 @@
-// One thread removes a link of a file while another thread of the mount reads its attributes.
+// One thread removes a link of a file while another thread of the mount reads its attributes
+// or writes to it.
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <chrono>
@@ -10,6 +12,7 @@
 #include "client/client_fixture.h"
 #include "kernel_model/linux/attributes.h"
 #include "kernel_model/linux/dentry_cache.h"
+#include "kernel_model/linux/file_calls.h"
 #include "kernel_model/linux/path_calls.h"
 #include "kernel_model/simulated_mount.h"
 
@@ -46,6 +49,11 @@ class LinkCountRace : public testing::TestWithParam<std::tuple<int, bool>> {
     ASSERT_TRUE(cluster_.get_world().run_until([&] { return thread_count_ == 0; }, 60s));
   }
 
+  Result<void> remove_link(const std::string& link_path, const std::string& replacement_path) {
+    return std::get<bool>(GetParam()) ? rename_entry(machine_, replacement_path, link_path, 0)
+                                      : remove_entry(machine_, link_path, /*is_directory=*/false);
+  }
+
   // Runs `read_attributes` during a preempted removal of the second link of d/file. The first link
   // always exists, so each link(2) must succeed.
   void check_link_after_removal(const std::function<void()>& read_attributes) {
@@ -58,9 +66,7 @@ class LinkCountRace : public testing::TestWithParam<std::tuple<int, bool>> {
       ASSERT_OK(remote_.create_file('/' + replacement_path));
       start_thread([&] {
         machine_.scheduler.get_current_thread().scheduling_delay = kSchedulingDelay;
-        ASSERT_OK(std::get<bool>(GetParam())
-                      ? rename_entry(machine_, replacement_path, link_path, 0)
-                      : remove_entry(machine_, link_path, /*is_directory=*/false));
+        ASSERT_OK(remove_link(link_path, replacement_path));
       });
       start_thread([&] {
         machine_.scheduler.sleep_for(kSchedulingDelay * round / 2);
@@ -104,6 +110,34 @@ TEST_P(LinkCountRace, LinkSucceedsAfterAListingDuringARemoval) {
     ASSERT_OK(make_directory(machine_, fmt::format("d/new{}", directory_count++)));
     ASSERT_OK(list_directory(machine_, "d"));
   });
+}
+
+// Bug 711. The kernel ignores all attributes during an extending write, and one appender starts its
+// write as soon as the other has finished.
+TEST_P(LinkCountRace, ARemovalOfARemoteLinkBesideAppendsLeavesTheOtherLinkCounted) {
+  ASSERT_OK(remote_.create_file("/d/file"));
+  ASSERT_OK(remote_.create_file("/d/replacement"));
+  bool is_removed = false;
+  int write_count = 0;
+  InodePointer inode;
+  for (int index = 0; index < 2; ++index) {
+    start_thread([&] {
+      const File file = open_file(machine_, "d/file", O_RDWR).value();
+      inode = find_inode(machine_, file.get_inode().id);
+      machine_.scheduler.get_current_thread().scheduling_delay = kSchedulingDelay;
+      while (!is_removed) {
+        ASSERT_OK(write_file(file, write_count++, "w"));
+      }
+    });
+  }
+  ASSERT_TRUE(cluster_.get_world().run_until([&] { return write_count > 4; }, 60s));
+  ASSERT_OK(remote_.link_file("/d/file", "/d/link"));
+  start_thread([&] {
+    EXPECT_THAT(remove_link("d/link", "d/replacement"), Succeeds());
+    EXPECT_EQ(std::exchange(inode, nullptr)->attributes.st_nlink, 1);
+    is_removed = true;
+  });
+  join_threads();
 }
 
 INSTANTIATE_TEST_SUITE_P(Removals, LinkCountRace,

@@ -67,8 +67,8 @@ class AttributeCoherence : CoherenceContext {
   [[nodiscard]] bool is_size_in_use(InodeId inode_id);
   [[nodiscard]] bool would_resize(const client::InodeView& view);
   Result<void> confirm_found_owner(Request& lookup, const client::InodeView& view);
-  [[nodiscard]] bool may_lack_links(const client::InodeView& view);
-  Result<void> confirm_link_count(Request& lookup, const client::InodeView& view);
+  // Must succeed before an UNLINK or RENAME removes a link of `view`.
+  Result<void> confirm_link_count(Request& removal, const client::InodeView& view);
   void record_attributes(KernelInode& inode, const client::InodeView& view);
   void compare_attributes(client::Operation& operation, InodeId inode_id);
   [[nodiscard]] Duration choose_attribute_timeout(const Request& request,

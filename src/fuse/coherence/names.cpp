@@ -66,7 +66,6 @@ Result<EntryReply> NameCoherence::look_up_entry(Request& request, client::Operat
   }
   RETURN_IF_ERROR(attributes_.confirm_size(request, operation, child->inode_id));
   RETURN_IF_ERROR(attributes_.confirm_found_owner(request, *child));
-  RETURN_IF_ERROR(attributes_.confirm_link_count(request, *child));
   ASSIGN_OR_RETURN(const bool is_ambiguous,
                    needs_placeholder(request, operation, parent_id, name, *child));
   if (is_ambiguous) {
@@ -182,8 +181,7 @@ std::optional<EntryReply> NameCoherence::make_listed_entry(const Request& reques
   const std::optional<client::InodeView> child = operation.peek_attributes(entry.child_id);
   if (!child || operation.has_listed_snapshot() || entry.child_id == root_id_ ||
       !replies_.find_unlinking_threads(request, entry.child_id).empty() ||
-      inodes_.has_other_parent(entry.child_id, directory_id) || attributes_.would_resize(*child) ||
-      attributes_.may_lack_links(*child)) {
+      inodes_.has_other_parent(entry.child_id, directory_id) || attributes_.would_resize(*child)) {
     return std::nullopt;
   }
   return make_entry(request, directory_id, entry.name, child);

@@ -57,7 +57,10 @@ Result<void> recheck_entry(FuseRequest& request, client::Operation& operation,
       RETURN_IF_ERROR(confirm_owner_rights(request, entry.child->inode_id, child));
     }
   }
-  const bool changes_parent = entry.new_parent_id != 0 && entry.new_parent_id != entry.parent_id;
+  if (entry.new_parent_id == 0) {
+    return coherence.get_attributes().confirm_link_count(request, *entry.child);
+  }
+  const bool changes_parent = entry.new_parent_id != entry.parent_id;
   if (has_changed && changes_parent && child.type() == proto::FILE_TYPE_DIRECTORY) {
     return request.caller.check_access(child, W_OK);
   }
