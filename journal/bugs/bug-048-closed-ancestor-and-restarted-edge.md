@@ -1,6 +1,6 @@
 # Bug 48: writes beneath a closed ancestor, and a revoked client on a restarted edge
 
-Status: partly fixed.
+Status: fixed for objects with one link. Files with several links are a limit.
 
 ## Found by
 
@@ -23,25 +23,26 @@ revocation in its log.
 On a restricted mount, the recall of a directory also writes back and drops the mapped pages, so the next store
 faults and is checked. If the first link of a file is out of reach, its shard checks the others for each change.
 
-## What remains
+The coordinator now checks the ancestors of each restricted batch (`AncestorCheck`), on all shards. It rejects the batch if the credential may not
+search one, or if another session holds its access key exclusively. It caches the verified directories until the session releases one of them.
+An earlier prototype of this check rejected the writes of 0.2.0 mounts. So it applies to sessions of 0.4.0, which are the only ones after `finalize-upgrade`.
 
-The servers do not check ancestors in a replay. A modified client can therefore write until its exclusive
-lease is recalled, as an open descriptor can on ext4.
+An unmodified mount could write back mapped pages after the closing in four ways. The check would have ended its session, so each is closed:
 
-## Failed attempt
+| Way | Now |
+|---|---|
+| The pin had been lowered to a shared lease, whose recall flushed nothing | The release follows the last write-back without a pin |
+| The ancestor was evicted, so its recall did not find the file | A file with an evicted ancestor counts as beneath every directory |
+| A further file was reserved during the write-back | The write-back is repeated |
+| The mount removed the only link that it could reach | The removal waits for the write-back |
 
-A prototype rejected a restricted session's change of an object with one link, if the credential could not search one of its
-ancestors on the same shard. It also rejected the write of an unmodified 0.2.0 mount, in each of four runs. That write got `EACCES`, and the
-mount lost its session, which holds the locks and unsaved epochs of all its programs. The servers promise never to reject an epoch of an unmodified mount for
-its permissions. A modified client can send the same messages as that mount, so no check in the replay can keep both promises.
+## The limit
 
-The alternative was not built. The `chmod` would recall every restricted session's exclusive leases beneath it, on all
-shards, and wait for the cut offices that hold any. No shard can list the leases beneath a directory.
+The check omits a file with several links. An unmodified mount changes such a file without a lease on any path, if its shard has just confirmed one:
+a lease could wait for a cut office. The closing then recalls nothing from it, so its batch can follow the closing, and equals that of a modified client.
 
-## Next step
-
-Mounts of 0.2.0 can no longer connect, which removes the reason for that failure. A new attempt must check ancestors on other shards
-too, and must accept a write-back of stores that preceded the `chmod`, which an unmodified mount can send without its pins.
+No lease protocol can exclude a modified client from a file that it may read and write anyway. The recall of the ancestor announces the closing, and
+the client can first `link` the file into a directory of its own.
 
 ## Tests
 
@@ -49,10 +50,11 @@ too, and must accept a write-back of stores that preceded the `chmod`, which an 
 `Revocation.IsEnforcedByAnEdgeThatRestartsWithoutServers` failed on 0.2.0 and passed with the fix.
 `ReachedObject.IsWritableOnlyWhileOneOfItsLinksIsReachable` and `test_a_store_below_a_closed_ancestor_faults`
 cover links and mappings.
-`ReachedObject.IsNotWritableByAModifiedClientBeneathAClosedAncestor` is an expected failure.
+`ReachedObject.IsNotWritableByAModifiedClientBeneathAClosedAncestor` covers the servers, and `StoreBeforeClosing.*` the four ways.
 
 ## Cost
 
 A field in the edge log. As reads already did, writes through an open descriptor fail once an ancestor is
 closed. A restricted mount reloads its mapped pages after each recall of a directory, and needs a round trip for each
-change of a file whose first link it cannot reach.
+change of a file whose first link it cannot reach. A restricted batch in unverified directories takes a datacenter round trip for each
+change of shard on their paths.

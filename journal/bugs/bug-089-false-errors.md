@@ -1,6 +1,6 @@
 # Bug 89: false errors after a move, after many terms, and at the limits of a path check
 
-Status: partly fixed.
+Status: fixed.
 
 ## Found by
 
@@ -21,15 +21,17 @@ position as lost.
 The fix of bug 61 covers every new session; the race with a move was not reproduced. A shard keeps the record
 of every term.
 
-## What remains
+The limits of a path check bound one task, and no longer decide its answer:
 
-The limits of a path check, about 100,000 ancestors or 130,000 separately leased names, bound the work that
-one client can cause in a task. Removing them needs a check that continues across tasks, which was not
-attempted. `DeepDirectory.IsDeniedToARestrictedCredentialBeyondTheLimitOfOneWalk` has it as an expected failure.
+- A walk that has read 32 MiB treats the next ancestor like one of another shard, and sends its own shard a `SearchCheckRequest`.
+- The limit of 2,048 such hops only ended a cycle. Brent's algorithm now detects one, from that hop on.
+- After a denial, the client names the entry through which it found the object. The directory's shard reads that entry instead of searching all leased names.
 
 ## Tests
 
 `Restore.ClientContinuesAfterMissingManyTerms` failed on 0.2.0 and passed with the fix.
+`DeepDirectory.IsCheckedForARestrictedCredentialBeyondTheLimitOfOneWalk` was an expected failure.
+`SearchOnlyDirectory.LookupSucceedsWithMoreLeasedNamesThanOneWalkVisits` covers the named entry.
 
 ## Cost
 

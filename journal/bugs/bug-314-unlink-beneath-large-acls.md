@@ -1,6 +1,6 @@
 # Bug 314: an unlink beneath large ACLs denies a reader
 
-Status: partly fixed.
+Status: fixed for a user or group that all those ancestors admit. The rest is a limit.
 
 ## Found by
 
@@ -19,11 +19,16 @@ The fix of bug 44 recorded every ancestor with an ACL, and admits only the owner
 An ancestor whose ACL denies nobody is not recorded, and neither is one above a tighter one with the same owner.
 The limit was 128 KiB. It is 1 MiB, or 16 ACLs of the maximum size, since orphans share these records (bug 721).
 
-## What remains
+Beyond that limit the lowest ancestors are still recorded exactly. One ACL replaces the others. It admits the owner, and up to 8,000
+users and groups that all of them admit. `OrphanBeneathLargeAcls.IsReadableBeneathSeventeen` was an expected failure.
 
-Closed ancestors with over about 130,000 entries in distinct ACLs still leave an orphan only to its owner. Each
-unlink sends them, so they must have a bound, and a reference to the directory would follow a later loosening.
-`OrphanBeneathLargeAcls.IsReadableBeneathSeventeen` is an expected failure.
+## The limit
+
+A credential is still denied if it passes those further ancestors only through different ids.
+
+No bounded record can be exact. Take n ancestors that each admit 8,000 other users. The credentials that pass are those with a user from each set, so
+the answers determine all n sets, and a record needs a size proportional to n. The ancestors can be changed or removed right after the unlink, so
+the record must be a copy. It cannot be charged, because a deletion never fails for lack of space, and so it must have a bound.
 
 ## Tests
 

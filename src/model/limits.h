@@ -37,6 +37,7 @@ inline constexpr uint64_t kMaxReadBytes = 16 * kMiB;
 inline constexpr uint32_t kMaxGrantRecordCount = 65536;
 inline constexpr int kMaxTraversedDirectoryCount = 64;
 inline constexpr int kMaxStatusReadCount = 64;
+inline constexpr int kMaxEntryHintCount = 64;
 inline constexpr uint32_t kMaxFreshInodeCount = 1U << 20U;
 
 }  // namespace epochfs

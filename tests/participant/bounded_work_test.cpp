@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -185,18 +184,34 @@ TEST(SearchOnlyDirectory, LookupSucceedsWithMoreLeasedNamesThanOneWalkVisits) {
   proto::AcquireRequest request =
       make_acquire(make_key_range(last_file_id, kAccessPosition), kShared);
   EXPECT_EQ(shard.await_acquire(kReader, request).failure().error_number(), EACCES);
-  *request.add_required() = make_lease(make_key_range(kRootInodeId, last_position), kShared);
+  const proto::Lease name = make_lease(make_key_range(kRootInodeId, last_position), kShared);
+
+  // The shard of a child asks with a hint.
+  proto::SearchCheckRequest check;
+  check.set_session_id(kReader);
+  *check.mutable_credential() = shard.credentials[kReader];
+  check.add_required_directory_ids(kRootInodeId);
+  *check.add_entry_hints() = name;
+  proto::PeerReply answer;
+  shard.get_participant().handle_search_check(
+      check, [&](proto::PeerReply reply) { answer = std::move(reply); });
+  ASSERT_EQ(answer.search_check().directories_size(), 1);
+  EXPECT_EQ(
+      std::ranges::count(answer.search_check().directories(0).named_child_ids(), last_file_id), 1);
+
+  *request.add_required() = name;
   EXPECT_TRUE(shard.await_acquire(kReader, request).shard().has_acquire());
 }
 
 // Returns the directories of a new path, outermost first. Each has an attribute of `value_bytes`.
+// Only group 0 may search the first.
 std::vector<InodeId> create_nested_directories(FakeShard& shard, uint32_t depth,
                                                size_t value_bytes) {
   std::vector<InodeId> directory_ids;
   ChangeRecorder writer(shard, kWriter, depth);
   for (InodeId inode_id = kRootInodeId; directory_ids.size() < depth;) {
     inode_id = directory_ids.emplace_back(writer.create_directory(inode_id, "directory"));
-    writer.change_access(inode_id).set_mode(0755);
+    writer.change_access(inode_id).set_mode(directory_ids.size() == 1 ? 0750 : 0755);
     auto& attribute = *writer.change_access(inode_id).add_extended_attributes();
     attribute.set_name("user.large");
     attribute.set_value(std::string(value_bytes, 'x'));
@@ -205,9 +220,10 @@ std::vector<InodeId> create_nested_directories(FakeShard& shard, uint32_t depth,
   return directory_ids;
 }
 
-TEST(DeepDirectory, IsDeniedToARestrictedCredentialBeyondTheLimitOfOneWalk) {
+TEST(DeepDirectory, IsCheckedForARestrictedCredentialBeyondTheLimitOfOneWalk) {
   FakeShard shard;
   shard.credentials[kReader].add_user_ids(100);
+  shard.credentials[kReader].add_group_ids(0);
   const std::vector<InodeId> directory_ids = create_nested_directories(shard, 520, 64 * kKiB);
   shard.end_session(kWriter);
   const auto get_error_number = [&](InodeId inode_id) {
@@ -215,9 +231,10 @@ TEST(DeepDirectory, IsDeniedToARestrictedCredentialBeyondTheLimitOfOneWalk) {
     return shard.await_acquire(kReader, request).failure().error_number();
   };
   EXPECT_EQ(get_error_number(directory_ids[500]), 0);
-  const auto error_number = get_error_number(directory_ids.back());
-  EXPECT_EQ(error_number, EACCES);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, 0) << "bug 89", "bug 89");
+  EXPECT_EQ(get_error_number(directory_ids.back()), 0);
+
+  shard.credentials[kReader].clear_group_ids();
+  EXPECT_EQ(get_error_number(directory_ids.back()), EACCES);
 }
 
 TEST(DeepDirectory, HasItsAncestorsListedInParts) {

@@ -43,6 +43,13 @@ FakeShard::FakeShard(const LeaseTableOptions& lease_options, uint32_t format_ver
 std::unique_ptr<PeerCall> FakeShard::call_shard(ShardId shard_id, proto::PeerRequest request,
                                                 std::function<void(proto::PeerReply)> on_reply) {
   auto call = std::make_unique<FakePeerCall>();
+  if (request.has_search_check() && shard_id == get_shard_id()) {
+    process_.post_task(call->lifetime.guard_callback(
+        [this, request, responder = call->lifetime.guard_callback(std::move(on_reply))] {
+          participant_->handle_search_check(request.search_check(), responder);
+        }));
+    return call;
+  }
   if (request.has_search_check()) {
     search_checks.emplace_back(call->lifetime.guard_callback(std::move(on_reply)));
     return call;

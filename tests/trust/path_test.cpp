@@ -1,8 +1,8 @@
 // A restricted client uses objects that it has reached earlier, without a path.
-#include <gtest/gtest-spi.h>
 #include <linux/posix_acl.h>
 
 #include <bit>
+#include <set>
 
 #include "model/posix_acl.h"
 #include "storage/record_store.h"
@@ -188,10 +188,123 @@ TEST_F(ReachedObject, IsNotWritableByAModifiedClientBeneathAClosedAncestor) {
   const InodeId file_id = commit_file(2, "/a/file", 0666);
   TestClient& client = add_unchecked_user();
   ASSERT_OK(client.write_file("/a/file", 0, "before"));
+  ASSERT_OK(client.flush_mutations());
   ASSERT_OK(owner.set_attributes("/a", {.mode = 0700}));
-  std::ignore = write_by_id(client, file_id, "after!");
-  const std::string content = owner.read_file("/a/file").value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "before") << "bug 48", "bug 48");
+  ASSERT_OK(write_by_id(client, file_id, "after!"));
+  EXPECT_EQ(owner.read_file("/a/file"), "before");
+}
+
+// A mapping with stores that the next recall of their files writes back.
+class MappedPages final : public client::UpperCache {
+ public:
+  void store_pages(TestClient& writer, InodeId file_id) {
+    writer_ = &writer;
+    ASSERT_OK(writer.run_attempt(
+        [&](client::Operation& operation) { return operation.reserve_pages(file_id, 0, 4096); }));
+    file_ids_.insert(file_id);
+  }
+
+  void invalidate_ranges(std::vector<KeyRange> /*ranges*/, Task on_done) override {
+    writer_->get_process().post_task(std::move(on_done));
+  }
+
+  bool write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) override {
+    if (file_ids_.empty()) {
+      return false;
+    }
+    writer_->get_process().start_timer(500ms, [this, ranges, on_done = std::move(on_done)] {
+      for (const KeyRange& range : ranges) {
+        write_back_file(range.begin.inode_id);
+      }
+      on_done();
+    });
+    return true;
+  }
+
+  void write_back_file(InodeId file_id) {
+    if (file_ids_.erase(file_id) != 0) {
+      const auto outcome = writer_->start_attempt([file_id](client::Operation& operation) {
+        return operation.write_data(file_id, 0, "stored", {.is_write_back = true});
+      });
+      EXPECT_THAT(*outcome, testing::Optional(Succeeds()));
+      writer_->get_client().release_pages(file_id);
+    }
+  }
+
+ private:
+  TestClient* writer_ = nullptr;
+  std::set<InodeId> file_ids_;
+};
+
+// The servers must accept each store of an unmodified mount that preceded the closing.
+class StoreBeforeClosing : public ReachedObject {
+ protected:
+  ~StoreBeforeClosing() override { writer.crash_client(); }
+
+  void expect_store(InodeId file_id) {
+    pages.write_back_file(file_id);
+    EXPECT_THAT(writer.flush_mutations(), Succeeds());
+    EXPECT_EQ(read_by_id(owner, file_id), "stored");
+  }
+
+  MappedPages pages;
+  TestClient& writer = cluster.add_client({.client = {.memory_limit_bytes = 4 * kMiB},
+                                           .callbacks = {.upper_cache = &pages},
+                                           .credential = make_user_credential()});
+};
+
+TEST_F(StoreBeforeClosing, IsCommittedAfterItsPinsHaveExpired) {
+  commit_directory(0, "/a", 0755);
+  const InodeId file_id = commit_file(1, "/a/file", 0666);
+  pages.store_pages(writer, file_id);
+  cluster.run_for(60s);
+  ASSERT_OK(owner.set_attributes("/a", {.mode = 0700}));
+  expect_store(file_id);
+}
+
+TEST_F(StoreBeforeClosing, IsCommittedAfterItsAncestorWasEvicted) {
+  commit_directory(0, "/a", 0755);
+  commit_directory(2, "/large", 0755);
+  const InodeId file_id = commit_file(1, "/a/file", 0666);
+  pages.store_pages(writer, file_id);
+  client::CreateOptions options = make_own_file();
+  options.extended_attributes.emplace_back().set_name("user.large");
+  options.extended_attributes.back().set_value(std::string(60 * kKiB, 'x'));
+  for (int index = 0; index < 120; ++index) {
+    const auto large_id =
+        administrators[2]->create_object(fmt::format("/large/{}", index), options);
+    ASSERT_OK(get_mode_by_id(writer, large_id.value()));
+  }
+  ASSERT_OK(owner.set_attributes("/a", {.mode = 0700}));
+  expect_store(file_id);
+}
+
+TEST_F(StoreBeforeClosing, IsCommittedIfItRacesWithTheWriteBackOfAnotherFile) {
+  const InodeId directory_id = commit_directory(0, "/a", 0755);
+  const InodeId first_id = commit_file(1, "/a/first", 0666);
+  const InodeId second_id = commit_file(1, "/a/second", 0666);
+  ASSERT_OK(write_by_id(writer, second_id, "leased"));
+  pages.store_pages(writer, first_id);
+  const auto closing = owner.start_attempt([&](client::Operation& operation) {
+    return operation.set_attributes(directory_id, {.mode = 0700});
+  });
+  cluster.run_for(200ms);
+  pages.store_pages(writer, second_id);
+  ASSERT_TRUE(cluster.get_world().run_until([&] { return closing->has_value(); }));
+  expect_store(first_id);
+  expect_store(second_id);
+}
+
+TEST_F(StoreBeforeClosing, IsCommittedAfterTheRemovalOfItsLastReachableLink) {
+  commit_directory(0, "/closed", 0700);
+  commit_directory(0, "/open", 0777);
+  const InodeId file_id = commit_file(1, "/open/file", 0666);
+  ASSERT_OK(owner.link_file("/open/file", "/closed/file"));
+  ASSERT_OK(writer.get_attributes("/open/file"));
+  pages.store_pages(writer, file_id);
+  ASSERT_OK(writer.unlink_file("/open/file"));
+  ASSERT_OK(writer.flush_mutations());
+  expect_store(file_id);
 }
 
 // Admits the owner, the group and 8,000 users.
@@ -251,10 +364,17 @@ TEST_F(OrphanBeneathLargeAcls, IsReadableBeneathSixteen) {
 }
 
 TEST_F(OrphanBeneathLargeAcls, IsReadableBeneathSeventeen) {
-  const Result<std::string> content =
-      read_by_id(user, make_orphan(commit_directories(17) + "/file"));
-  EXPECT_LT(count_ancestor_bytes(), 100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "public") << "bug 314", "bug 314");
+  EXPECT_EQ(read_by_id(user, make_orphan(commit_directories(17) + "/file")), "public");
+  EXPECT_LT(count_ancestor_bytes(), kMiB);
+}
+
+TEST_F(OrphanBeneathLargeAcls, IsDeniedIfASummarizedAncestorWasClosed) {
+  const std::string path = commit_directories(18) + "/file";
+  commit_file(0, path, 0644, "public");
+  const InodeId file_id = open_file(path);
+  ASSERT_OK(owner.set_attributes("/a", {.group_id = kOtherGroupId}));
+  ASSERT_OK(owner.unlink_file(path));
+  EXPECT_THAT(read_by_id(user, file_id), FailsWith(kEacces));
 }
 
 TEST_F(OrphanBeneathLargeAcls, SharesTheirRecordsUntilTheLastOneIsClosed) {

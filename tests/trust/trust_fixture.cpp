@@ -13,13 +13,17 @@ TrustCluster::TrustCluster(uint64_t seed, uint32_t edge_count)
   }
 }
 
-TestClient& TrustCluster::add_user(ShardId home_shard_id, uint64_t credential_id) {
+proto::Credential make_user_credential(uint64_t credential_id) {
   proto::Credential credential;
   credential.set_credential_id(credential_id);
   credential.set_role(proto::ROLE_CLIENT);
   credential.add_user_ids(kUserId);
   credential.add_group_ids(kGroupId);
-  return add_client(home_shard_id, std::move(credential));
+  return credential;
+}
+
+TestClient& TrustCluster::add_user(ShardId home_shard_id, uint64_t credential_id) {
+  return add_client(home_shard_id, make_user_credential(credential_id));
 }
 
 TestClient& TrustCluster::add_unchecked_user(ShardId home_shard_id) {

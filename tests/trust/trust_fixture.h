@@ -50,6 +50,8 @@ class TrustCluster {
   uint64_t last_request_id_ = 1'000'000'000;  // Above those of the clients.
 };
 
+// Has kUserId and kGroupId.
+proto::Credential make_user_credential(uint64_t credential_id = kUserCredentialId);
 client::CreateOptions make_own_file(uint32_t mode = 0644);
 client::CreateOptions make_own_directory(uint32_t mode = 0755);
 

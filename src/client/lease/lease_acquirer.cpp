@@ -115,6 +115,7 @@ SharedOutcome LeaseAcquirer::acquire_shared_key(Key key, uint64_t priority) {
   *request.add_required() =
       make_lease(make_key_range(key.inode_id, key.position), proto::LEASE_MODE_SHARED);
   request.set_priority(priority);
+  paths_.add_entry_hint(key.inode_id, request);
   if (std::optional<proto::LookupProof> proof = paths_.find_proof(key.inode_id)) {
     *request.mutable_lookup_proof() = *std::move(proof);
   }
@@ -227,6 +228,9 @@ proto::AcquireRequest LeaseAcquirer::build_request(ShardId shard_id, const Lease
       pin_bytes += ancestor->access_bytes;
     }
     raise_mode(required_by_object[inode_id], need.range, need.mode);
+    if (needs.was_denied && !need.is_held) {
+      paths_.add_entry_hint(inode_id, request);
+    }
     if (is_exclusive(need.mode) && need.range.contains(Key{inode_id, kStatusPosition})) {
       is_mergeable_by_object.try_emplace(inode_id, true).first->second &= need.is_mergeable;
     }

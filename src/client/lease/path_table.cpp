@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "model/limits.h"
+
 namespace epochfs::client {
 
 void PathTable::record_entry(InodeId child_id, Key entry_key) {
@@ -35,6 +37,14 @@ std::optional<proto::LookupProof> PathTable::find_proof(InodeId inode_id) const 
   message.set_inode_count(proof.inode_count);
   message.set_token(proof.token);
   return message;
+}
+
+void PathTable::add_entry_hint(InodeId inode_id, proto::AcquireRequest& request) const {
+  if (const auto entry = entry_keys_.find(inode_id);
+      entry != entry_keys_.end() && request.entry_hints_size() < kMaxEntryHintCount) {
+    *request.add_entry_hints() = make_lease(
+        make_key_range(entry->second.inode_id, entry->second.position), proto::LEASE_MODE_SHARED);
+  }
 }
 
 std::optional<Key> PathTable::find_unleased_key(InodeId inode_id, const ObjectCache& cache,

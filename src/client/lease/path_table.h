@@ -31,6 +31,8 @@ class PathTable {
   // `cache` has installed `grant`.
   void record_proofs(const proto::AcquireReply& grant, const ObjectCache& cache);
   [[nodiscard]] std::optional<proto::LookupProof> find_proof(InodeId inode_id) const;
+  // Adds the object's entry, if it is known, to `request.entry_hints`.
+  void add_entry_hint(InodeId inode_id, proto::AcquireRequest& request) const;
   // Returns the highest key on the object's path that such a proof needs and that `cache` lacks.
   [[nodiscard]] std::optional<Key> find_unleased_key(InodeId inode_id, const ObjectCache& cache,
                                                      CredentialRights rights) const;

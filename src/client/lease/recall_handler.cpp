@@ -1,7 +1,5 @@
 #include "client/lease/recall_handler.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -43,29 +41,43 @@ bool is_recalled(const proto::Recall& recall, Key key) {
       recall.limits(), [&](const proto::Lease& limit) { return get_range(limit).contains(key); });
 }
 
+// Whether the recall drops an access key that is not known to belong to a file.
+bool may_drop_directory(const ObjectCache& cache, const proto::Recall& recall) {
+  return std::ranges::any_of(recall.limits(), [&](const proto::Lease& limit) {
+    const KeyRange range = get_range(limit);
+    for (Key key{range.begin.inode_id, kAccessPosition};
+         !is_readable(limit.mode()) && key < range.end; ++key.inode_id) {
+      if (const Inode* inode = cache.peek_inode(key.inode_id);
+          range.contains(key) &&
+          (inode == nullptr || !inode->has_access || inode->is_directory())) {
+        return true;
+      }
+    }
+    return false;
+  });
+}
+
 // Returns the files with reserved pages that may lie beneath a directory whose access key is
-// dropped.
+// dropped. That includes those with several links, and those with an evicted ancestor.
 std::vector<InodeId> list_reserved_files_beneath(const ObjectCache& cache,
                                                  const proto::Recall& recall) {
-  absl::flat_hash_set<InodeId> directory_ids;
-  for (const proto::Lease& limit : recall.limits()) {
-    if (const KeyRange range = get_range(limit); !is_readable(limit.mode())) {
-      cache.visit_inodes(range, [&](const Inode& inode) {
-        if (inode.is_directory() && range.contains(Key{inode.inode_id, kAccessPosition})) {
-          directory_ids.insert(inode.inode_id);
-        }
-      });
-    }
-  }
   std::vector<InodeId> file_ids;
+  if (cache.get_page_reservations().empty() || !may_drop_directory(cache, recall)) {
+    return file_ids;
+  }
+  RangeMap<bool> dropped_keys;
+  for (const proto::Lease& limit : recall.limits()) {
+    dropped_keys.assign_value(get_range(limit), !is_readable(limit.mode()));
+  }
   for (const auto& entry : cache.get_page_reservations()) {
-    const Inode* inode = directory_ids.empty() ? nullptr : cache.find_inode(entry.first);
-    while (inode != nullptr && inode->access.parent_ids_size() <= 1 &&
-           !directory_ids.contains(inode->inode_id)) {
-      inode = cache.find_inode(inode->get_parent_id());
-    }
-    if (inode != nullptr) {
-      file_ids.push_back(entry.first);
+    for (InodeId inode_id = entry.first; inode_id != 0;) {
+      const Inode* inode = cache.peek_inode(inode_id);
+      if (inode == nullptr || !inode->has_access || inode->access.parent_ids_size() > 1 ||
+          dropped_keys.get_value({inode_id, kAccessPosition})) {
+        file_ids.push_back(entry.first);
+        break;
+      }
+      inode_id = inode->get_parent_id();
     }
   }
   return file_ids;
@@ -219,16 +231,26 @@ void RecallHandler::apply_update(RecallIterator pending) {
 }
 
 void RecallHandler::write_back_upper_cache(RecallIterator pending) {
-  std::vector<KeyRange> ranges = list_nonexclusive_ranges(pending->recall);
   // The directory may be closed next. A later store must fault, which checks the ancestors.
-  if (session_.is_restricted && !session_.cache.get_page_reservations().empty()) {
+  const size_t earlier_file_count = pending->descendant_file_ids.size();
+  if (session_.is_restricted) {
     for (const InodeId file_id : list_reserved_files_beneath(session_.cache, pending->recall)) {
-      ranges.push_back(make_object_range(file_id));
+      pending->descendant_file_ids.insert(file_id);
     }
+  }
+  // The write-back is repeated if a further such file was reserved during it.
+  if (!pending->write_back_ranges.empty() &&
+      pending->descendant_file_ids.size() == earlier_file_count) {
+    stop_using_leases(pending);
+    return;
+  }
+  std::vector<KeyRange> ranges = list_nonexclusive_ranges(pending->recall);
+  for (const InodeId file_id : pending->descendant_file_ids) {
+    ranges.push_back(make_object_range(file_id));
   }
   if (ranges.empty() || session_.upper_cache == nullptr ||
       !session_.upper_cache->write_back_ranges(
-          ranges, lifetime_.guard_callback([this, pending] { stop_using_leases(pending); }))) {
+          ranges, lifetime_.guard_callback([this, pending] { write_back_upper_cache(pending); }))) {
     stop_using_leases(pending);
     return;
   }
@@ -316,6 +338,11 @@ void RecallHandler::stop_using_leases(RecallIterator pending) {
   pending->published_ranges = list_nonexclusive_ranges(pending->recall);
   keep_changing_statuses(*pending);
   const proto::Recall& recall = pending->recall;
+  // The servers check the ancestors of a restricted credential's change when they commit it.
+  if (session_.is_restricted && unpinned_sequence_ > session_.pipeline.get_committed_sequence() &&
+      may_drop_directory(session_.cache, recall)) {
+    pending->flush_sequence = std::max(pending->flush_sequence, unpinned_sequence_);
+  }
   std::vector<KeyRange> dropped_ranges;
   for (const proto::Lease& limit : recall.limits()) {
     const KeyRange range = get_range(limit);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <cstdint>
 #include <functional>
 #include <list>
@@ -46,6 +48,8 @@ class RecallHandler {
   // Delays each recall of the file until the reply to `request`, but by at most `max_delay`. That
   // reply must not depend on a recall.
   void delay_recalls(InodeId inode_id, SharedOutcome request, Duration max_delay);
+  // Reports a mutation that lacks a pin on one of its ancestors.
+  void record_unpinned_mutation(Sequence sequence) { unpinned_sequence_ = sequence; }
   // Call it when the result of `should_defer` may have changed.
   void start_ready_recalls();
   // Whether a recall of the object is waiting for the write-back of the upper cache.
@@ -63,6 +67,7 @@ class RecallHandler {
     std::vector<InodeId> unshared_directory_ids;
     std::vector<KeyRange> write_back_ranges;  // While the upper cache writes them back.
     std::vector<KeyRange> published_ranges;   // Other sessions may read them after the release.
+    absl::btree_set<InodeId> descendant_file_ids;  // Written back because of their ancestors.
     TimePoint arrival_time;
     bool is_started = false;
     bool is_invalidated = false;
@@ -100,6 +105,7 @@ class RecallHandler {
   Dependencies session_;
   std::list<PendingRecall> recalls_;  // In order of arrival.
   std::vector<RecallDelay> delays_;
+  Sequence unpinned_sequence_ = 0;
   ActiveReads active_reads_;
   Timer deferral_timer_;
   Lifetime lifetime_;

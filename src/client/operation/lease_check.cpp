@@ -156,6 +156,13 @@ void LeaseCheck::require_reachable_link(const Inode& file) {
   }
 }
 
+bool LeaseCheck::has_other_searchable_link(const Inode& file, InodeId directory_id) const {
+  return std::ranges::count(file.access.parent_ids(), directory_id) > 1 ||
+         std::ranges::any_of(file.access.parent_ids(), [&](InodeId parent_id) {
+           return parent_id != directory_id && is_readable(get_path_mode(session_, parent_id));
+         });
+}
+
 void LeaseCheck::require_write_back(InodeId inode_id, bool is_access_changed) {
   const LeaseMode access_mode = session_.cache.get_mode({inode_id, kAccessPosition});
   if (!is_exclusive(session_.cache.get_mode({inode_id, kStatusPosition})) ||
@@ -202,6 +209,7 @@ void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& nam
 void LeaseCheck::require_mode(const LeaseNeed& need, LeaseMiss miss) {
   if (!need.is_held && skips_missing_leases_) {
     is_edge_backed_ = false;
+    lacks_pin_ = lacks_pin_ || need.mode == proto::LEASE_MODE_PINNED;
     if (is_exclusive(need.mode)) {  // The lease lacks only its edge backing.
       require_committed(need.range);
     }

@@ -66,6 +66,10 @@ class LeaseCheck {
   [[nodiscard]] Result<void> authorize_ancestors() const;
   // Whether all exclusive leases and pins that were required survive expiry.
   [[nodiscard]] bool is_edge_backed() const { return is_edge_backed_; }
+  // Whether a write-back proceeds without a pin on some ancestor.
+  [[nodiscard]] bool lacks_pin() const { return lacks_pin_; }
+  // Whether the credential is known to reach `file` without its link in `directory_id`.
+  [[nodiscard]] bool has_other_searchable_link(const Inode& file, InodeId directory_id) const;
 
  private:
   void require_mode(const LeaseNeed& need, LeaseMiss miss);
@@ -86,6 +90,7 @@ class LeaseCheck {
   bool is_blocked_ = false;
   bool skips_missing_leases_ = false;
   bool skips_commit_wait_ = false;
+  bool lacks_pin_ = false;
   bool is_edge_backed_ = true;
   bool changes_shared_object_ = false;  // No further lease then needs edge backing.
   bool changes_hot_object_ = false;

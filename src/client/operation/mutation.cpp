@@ -32,6 +32,9 @@ Mutation::Mutation(Session& session, const LeaseCheck& check, std::span<const Sh
     pending_changes_ = PendingMutations::Changes{.awaits_save = !check.must_wait_for_commit()};
     pending_changes_->watched_file_id = check.get_watched_file_id();
   }
+  if (check.lacks_pin()) {
+    session_.recalls.record_unpinned_mutation(epoch_.get_accepted_sequence());
+  }
   for (const ShardCost& cost : costs) {
     session_.grants.charge_grant(cost.shard_id, cost.space, epoch_);
   }

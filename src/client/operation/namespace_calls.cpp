@@ -255,6 +255,24 @@ Result<void> OperationAttempt::run_entry_check(InodeId parent_id, std::string_vi
                        new_parent_id});
 }
 
+Result<void> OperationAttempt::wait_for_reachable_pages(const LeaseCheck& check, const Inode& child,
+                                                        InodeId parent_id) {
+  if (!session_->rights.is_restricted() || child.page_reservation == nullptr ||
+      child.access.parent_ids_size() != 2 || check.has_other_searchable_link(child, parent_id)) {
+    return {};
+  }
+  // The recall writes the pages back.
+  proto::ShardRequest request;
+  *request.mutable_relinquish()->add_limits() =
+      make_lease(make_object_range(child.inode_id), proto::LEASE_MODE_SHARED);
+  state_.lease_needs.needs.clear();
+  state_.requests.push_back(session_->requester.send_request(
+      std::move(request), {.shard_id = get_shard_id(child.inode_id)},
+      [](const Result<proto::ShardReply>&) {}));
+  depends_on_other_clients_ = true;
+  return wait_for_retry();
+}
+
 Result<void> OperationAttempt::remove_entry(InodeId parent_id, std::string_view name,
                                             bool is_directory_expected) {
   ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
@@ -271,6 +289,7 @@ Result<void> OperationAttempt::remove_entry(InodeId parent_id, std::string_view 
   ASSIGN_OR_RETURN(Inode* const child, get_inode(target.child_id));
   RETURN_IF_ERROR(authorize_removal(session_->rights, *parent, *child));
   RETURN_IF_ERROR(check_empty(*child));
+  RETURN_IF_ERROR(wait_for_reachable_pages(check, *child, parent_id));
   RETURN_IF_ERROR(run_entry_check(parent_id, name, child, /*new_parent_id=*/0));
 
   Mutation mutation = begin_mutation(check);
@@ -342,6 +361,7 @@ Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::strin
       RETURN_IF_ERROR(authorize_removal(rights, *target_parent, *displaced));
       RETURN_IF_ERROR(check_removable_type(target, is_directory(source)));
       RETURN_IF_ERROR(check_empty(*displaced));
+      RETURN_IF_ERROR(wait_for_reachable_pages(check, *displaced, target_parent_id));
     }
   }
   RETURN_IF_ERROR(run_entry_check(source_parent_id, source_name, moved, target_parent_id));

@@ -152,6 +152,10 @@ class OperationAttempt final : public Operation {
                                            const EntryName& name, bool is_adding);
   Result<EntryTarget> read_entry(const LeaseCheck& check, InodeId parent_id, const EntryName& name);
   Result<void> remove_entry(InodeId parent_id, std::string_view name, bool is_directory_expected);
+  // Succeeds once `child` has no reserved pages that the removal of its link in `parent_id` could
+  // leave beneath a closed directory, where the servers would reject their write-back.
+  Result<void> wait_for_reachable_pages(const LeaseCheck& check, const Inode& child,
+                                        InodeId parent_id);
   // `child` is null for an absent name; see ChangedEntry.
   Result<void> run_entry_check(InodeId parent_id, std::string_view name, const Inode* child,
                                InodeId new_parent_id);

@@ -46,6 +46,7 @@ ActiveSession::ActiveSession(SessionContext& session, Outbox& outbox, RecallTrac
       relay_(session, committer_,
              [this](ShardId shard_id, uint64_t generation) {
                recalls_.record_release({shard_id, generation}, get_time());
+               committer_.get_ancestor_check().record_release(shard_id, generation);
                undelivered_notifications_.erase({shard_id, generation});
              }),
       lease_timer_(session.leader.get_runtime()) {
@@ -104,6 +105,9 @@ void ActiveSession::renew_lease(const proto::RenewSessionRequest& request,
 void ActiveSession::forward_notification(const proto::ShardNotification& notification) {
   const RecallTracker::RecallId recall_id{notification.shard_id(),
                                           notification.recall().generation()};
+  if (notification.has_recall()) {
+    committer_.get_ancestor_check().record_recall(notification.shard_id(), notification.recall());
+  }
   if (has_other_waiter(notification)) {
     commit_queue_.promote_backlog();
   }

@@ -167,6 +167,10 @@ Result<void> BatchCommitter::add_validation(ShardId shard_id, const proto::Valid
   }
   entitlements_.add_part(reply);
   links_.add_imbalances(reply);
+  // A mount of release 0.3.0 can write back pages after it has released their ancestors.
+  if (session_.record.max_format_version() >= 4) {
+    ancestor_check_.add_part(reply);
+  }
   return {};
 }
 
@@ -186,6 +190,11 @@ std::optional<Result<void>> BatchCommitter::validate_and_commit() {
       return std::nullopt;
     }
     RETURN_IF_ERROR(add_validation(home_part->first, *reply));
+  }
+  if (ancestor_check_.has_unverified_directories()) {
+    is_home_part_sliced_ = depends_on_ancestors_ = true;
+    ancestor_check_.start_check(std::bind_front(&BatchCommitter::handle_check_result, this));
+    return std::nullopt;
   }
   RETURN_IF_ERROR(links_.check_all_links());
   RETURN_IF_ERROR(entitlements_.check_balance());
@@ -252,6 +261,7 @@ void BatchCommitter::reset_batch() {
   entitlements_ = {};
   validation_calls_.clear();
   cycle_check_.reset();
+  ancestor_check_.reset_batch();
   depends_on_ancestors_ = false;
 }
 

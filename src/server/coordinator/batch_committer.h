@@ -9,6 +9,7 @@
 
 #include "base/lifetime.h"
 #include "base/result.h"
+#include "server/coordinator/ancestor_check.h"
 #include "server/coordinator/batch_parts.h"
 #include "server/coordinator/cycle_check.h"
 #include "server/coordinator/entitlement_balance.h"
@@ -40,6 +41,7 @@ class BatchCommitter {
   [[nodiscard]] bool is_validating() const { return parts_ != nullptr; }
   // Whether a release on `shard_id` could invalidate the batch after its validation.
   [[nodiscard]] bool depends_on_leases(ShardId shard_id) const;
+  [[nodiscard]] AncestorCheck& get_ancestor_check() { return ancestor_check_; }
 
  private:
   // Starts the check that a restricted credential needs. Fails if it can decide at once.
@@ -71,6 +73,7 @@ class BatchCommitter {
   EntitlementBalance entitlements_;
   std::map<ShardId, std::unique_ptr<PeerCall>> validation_calls_;
   std::optional<CycleCheck> cycle_check_;  // While it is pending.
+  AncestorCheck ancestor_check_{session_};
   bool depends_on_ancestors_ = false;
   bool is_home_part_sliced_ = false;  // Its validation and the commit are separate tasks.
   bool is_home_validation_pending_ = false;

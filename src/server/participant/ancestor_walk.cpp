@@ -10,14 +10,16 @@ constexpr uint64_t kNodeBytes = 256;
 constexpr uint64_t kParentLinkBytes = 32;
 // The entries that one walk reads in directories that the session cannot list.
 constexpr uint64_t kMaxNamedChildCount = 262144;
-// Beyond this many links, a reply has only those of the requested directories themselves.
+// Beyond this many links, or AncestorWalk::kMaxLoadedBytes, a reply has only those of the requested
+// directories themselves.
 constexpr int kMaxAncestorLinkCount = 4096;
 
 }  // namespace
 
 void AncestorWalk::add_known_name(const KeyRange& range) {
   const Key key = range.begin;
-  if (key.position >= kFirstEntryPosition && range == make_key_range(key.inode_id, key.position) &&
+  if (get_shard_id(key.inode_id) == shard_id_ && key.position >= kFirstEntryPosition &&
+      range == make_key_range(key.inode_id, key.position) &&
       is_readable(tables_.leases.get_mode(session_id_, key))) {
     tables_.objects.visit_entries(range, [&](const EntryRecord& entry) {
       known_links_.emplace(key.inode_id, entry.child_id);
@@ -29,28 +31,54 @@ void AncestorWalk::add_known_name(const KeyRange& range) {
 AncestorWalk::Verdict AncestorWalk::judge_object(InodeId inode_id) {
   // Without recursion, because a client chooses the depth of the tree.
   std::vector<InodeId> path;
-  const auto visit_object = [&](InodeId visited_id) {
-    const bool is_new = get_shard_id(visited_id) == shard_id_ && !nodes_.contains(visited_id);
+  const auto visit_ancestor = [&](InodeId ancestor_id) {
+    const bool is_new = !nodes_.contains(ancestor_id) && !is_remote(ancestor_id);
     if (is_new) {
-      nodes_.emplace(visited_id, load_node(visited_id));
-      path.push_back(visited_id);
+      nodes_.emplace(ancestor_id, load_node(ancestor_id, ancestor_bytes_));
+      path.push_back(ancestor_id);
     }
     return is_new;
   };
-  if (!visit_object(inode_id) && !nodes_.contains(inode_id)) {
+  if (get_shard_id(inode_id) != shard_id_) {
     return Verdict::kUnreachable;
+  }
+  if (is_continuation_) {
+    if (!visit_ancestor(inode_id) && !nodes_.contains(inode_id)) {
+      return judge_remote_directory(inode_id);
+    }
+  } else if (!nodes_.contains(inode_id)) {
+    if (object_bytes_ >= kMaxLoadedBytes) {
+      return Verdict::kUnreachable;
+    }
+    nodes_.emplace(inode_id, load_node(inode_id, object_bytes_));
+    path.push_back(inode_id);
   }
   while (!path.empty()) {
     const InodeId child_id = path.back();
     Node& node = nodes_.at(child_id);
     if (node.verdict == Verdict::kReachable || node.pending_parent_ids.empty()) {
       path.pop_back();
-    } else if (const InodeId parent_id = node.pending_parent_ids.back(); !visit_object(parent_id)) {
+    } else if (const InodeId parent_id = node.pending_parent_ids.back();
+               !visit_ancestor(parent_id)) {
       node.verdict = std::max(node.verdict, judge_link(parent_id, child_id));
       node.pending_parent_ids.pop_back();
     }
   }
   return nodes_.at(inode_id).verdict;
+}
+
+bool AncestorWalk::is_remote(InodeId directory_id) const {
+  return get_shard_id(directory_id) != shard_id_ || ancestor_bytes_ >= kMaxLoadedBytes ||
+         remote_directories_.contains(directory_id);
+}
+
+AncestorWalk::Verdict AncestorWalk::judge_remote_directory(InodeId directory_id) {
+  const auto answer = remote_directories_.find(directory_id);
+  if (answer == remote_directories_.end()) {
+    unknown_ids_.insert(directory_id);
+    return Verdict::kUndecided;
+  }
+  return answer->second ? Verdict::kReachable : Verdict::kUnreachable;
 }
 
 bool AncestorWalk::has_reached(InodeId inode_id) const {
@@ -59,6 +87,9 @@ bool AncestorWalk::has_reached(InodeId inode_id) const {
 }
 
 std::optional<proto::SearchableDirectory> AncestorWalk::describe_directory(InodeId inode_id) {
+  if (const auto answer = remote_directories_.find(inode_id); answer != remote_directories_.end()) {
+    return answer->second;
+  }
   if (!has_reached(inode_id) || !nodes_.at(inode_id).is_searchable) {
     return std::nullopt;
   }
@@ -87,11 +118,8 @@ std::vector<InodeId> AncestorWalk::list_visited_ids() const {
   return inode_ids;
 }
 
-AncestorWalk::Node AncestorWalk::load_node(InodeId inode_id) {
-  if (loaded_bytes_ >= kMaxLoadedBytes) {
-    return {.verdict = Verdict::kUnreachable};
-  }
-  loaded_bytes_ += kNodeBytes;
+AncestorWalk::Node AncestorWalk::load_node(InodeId inode_id, uint64_t& loaded_bytes) {
+  loaded_bytes += kNodeBytes;
   if (inode_id != committed_id_ &&
       tables_.leases.has_conflict(session_id_, make_key_range(inode_id, kAccessPosition),
                                   proto::LEASE_MODE_SHARED)) {
@@ -107,7 +135,7 @@ AncestorWalk::Node AncestorWalk::load_node(InodeId inode_id) {
             .is_listable = is_own_directory};
   }
   const proto::Access& access = record.access();
-  loaded_bytes_ += access.ByteSizeLong() + (kParentLinkBytes * access.parent_ids_size());
+  loaded_bytes += access.ByteSizeLong() + (kParentLinkBytes * access.parent_ids_size());
   Node node{
       .is_searchable = access.type() == proto::FILE_TYPE_DIRECTORY && rights_.may_search(access),
       .is_listable = rights_.may_read(access),
@@ -128,7 +156,7 @@ bool AncestorWalk::may_search_former_ancestors(InodeId orphan_id, const proto::A
   bool& is_searchable = chain->second;
   if (is_new) {
     tables_.former_ancestors.visit_chain(chain->first, [&](const proto::Access& ancestor) {
-      loaded_bytes_ += ancestor.ByteSizeLong();
+      object_bytes_ += ancestor.ByteSizeLong();
       is_searchable = is_searchable && rights_.may_search(ancestor);
     });
   }
@@ -142,7 +170,7 @@ bool AncestorWalk::may_search_former_ancestors(InodeId orphan_id, const proto::A
 AncestorWalk::Verdict AncestorWalk::judge_link(InodeId parent_id, InodeId child_id) {
   // A session that holds the child has reached it by name before.
   bool is_named = child_id == proven_id_ || get_access_mode(child_id) != proto::LEASE_MODE_NONE;
-  if (get_shard_id(parent_id) == shard_id_) {
+  if (nodes_.contains(parent_id)) {
     const Node& parent = nodes_.at(parent_id);
     if (parent.verdict != Verdict::kReachable) {
       return parent.verdict;
@@ -151,12 +179,10 @@ AncestorWalk::Verdict AncestorWalk::judge_link(InodeId parent_id, InodeId child_
                (is_named || parent.is_listable || known_links_.contains({parent_id, child_id}) ||
                 std::ranges::binary_search(get_named_child_ids(parent_id), child_id));
   } else {
-    const auto answer = remote_directories_.find(parent_id);
-    if (answer == remote_directories_.end()) {
-      unknown_ids_.insert(parent_id);
+    if (judge_remote_directory(parent_id) == Verdict::kUndecided) {
       return Verdict::kUndecided;
     }
-    const std::optional<proto::SearchableDirectory>& parent = answer->second;
+    const std::optional<proto::SearchableDirectory>& parent = remote_directories_.at(parent_id);
     is_named = parent && (is_named || parent->is_listable() ||
                           std::ranges::binary_search(parent->named_child_ids(), child_id));
   }
@@ -169,6 +195,10 @@ const std::vector<InodeId>& AncestorWalk::get_named_child_ids(InodeId directory_
     return *child_ids;
   }
   std::vector<InodeId>& loaded_ids = child_ids.emplace();
+  for (auto link = known_links_.lower_bound({directory_id, 0});
+       link != known_links_.end() && link->first == directory_id; ++link) {
+    loaded_ids.push_back(link->second);
+  }
   const auto add_child = [&](const EntryRecord& entry) {
     loaded_ids.push_back(entry.child_id);
     return ++named_child_count_ < kMaxNamedChildCount;
@@ -188,21 +218,39 @@ LeaseMode AncestorWalk::get_access_mode(InodeId inode_id) const {
   return tables_.leases.get_mode(session_id_, {inode_id, kAccessPosition});
 }
 
-proto::AncestorReply list_leased_ancestors(const ShardTables& tables,
-                                           const proto::AncestorRequest& request) {
+proto::AncestorReply list_directory_ancestors(
+    const ShardTables& tables, const proto::AncestorRequest& request,
+    absl::FunctionRef<bool(const KeyRange&)> is_recalled) {
   proto::AncestorReply reply;
   absl::btree_set<InodeId> visited_ids;
   proto::Object record;
+  uint64_t loaded_bytes = 0;
+  const bool checks_search = request.has_credential();
   for (InodeId inode_id : request.directory_ids()) {
-    while (inode_id != kRootInodeId &&
-           is_readable(tables.leases.get_mode(request.session_id(), {inode_id, kAccessPosition})) &&
-           visited_ids.insert(inode_id).second && tables.objects.read_inode(inode_id, record) &&
-           !record.access().parent_ids().empty()) {
+    while (visited_ids.insert(inode_id).second) {
+      const KeyRange access_key = make_key_range(inode_id, kAccessPosition);
+      const bool is_leased =
+          is_readable(tables.leases.get_mode(request.session_id(), access_key.begin));
+      if ((!checks_search && (inode_id == kRootInodeId || !is_leased)) ||
+          !tables.objects.read_inode(inode_id, record) || record.access().parent_ids().empty()) {
+        break;
+      }
+      if (checks_search && (!CredentialRights(request.credential()).may_search(record.access()) ||
+                            tables.leases.has_conflict(request.session_id(), access_key,
+                                                       proto::LEASE_MODE_SHARED))) {
+        reply.set_closed_directory_id(inode_id);
+        return reply;
+      }
+      if (checks_search && (!is_leased || is_recalled(access_key))) {
+        reply.set_has_unleased_directory(true);
+      }
       proto::ParentLink& link = *reply.add_links();
       link.set_directory_id(inode_id);
       inode_id = record.access().parent_ids(0);
       link.set_parent_id(inode_id);
-      if (reply.links_size() >= kMaxAncestorLinkCount) {
+      loaded_bytes += record.access().ByteSizeLong();
+      if (reply.links_size() >= kMaxAncestorLinkCount ||
+          loaded_bytes >= AncestorWalk::kMaxLoadedBytes) {
         break;
       }
     }

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <optional>
@@ -25,7 +26,8 @@ class AncestorWalk {
   // The answers of other shards, by directory. Empty for one that is not searchable.
   using RemoteDirectories = absl::btree_map<InodeId, std::optional<proto::SearchableDirectory>>;
 
-  // The limit on what one walk reads. An object whose verdict needs more is unreachable.
+  // The limit on the ancestors that one walk reads. It treats further ones like those of another
+  // shard. The same limit applies to the judged objects, which no grant could then contain.
   static constexpr uint64_t kMaxLoadedBytes = 32 * kMiB;
 
   AncestorWalk(const ShardTables& tables, ShardId shard_id, SessionId session_id,
@@ -43,6 +45,8 @@ class AncestorWalk {
   void set_proven_object(InodeId inode_id) { proven_id_ = inode_id; }
   // Only the object's committed record is read, so its own writer does not contest the verdict.
   void set_committed_object(InodeId inode_id) { committed_id_ = inode_id; }
+  // The judged objects are ancestors of another walk's objects.
+  void set_continuation() { is_continuation_ = true; }
   // An id without an object is reachable, and so is an orphan that the session has open and
   // could reach at its unlink.
   Verdict judge_object(InodeId inode_id);
@@ -52,7 +56,7 @@ class AncestorWalk {
   std::optional<proto::SearchableDirectory> describe_directory(InodeId inode_id);
 
   // The reasons for undecided verdicts: local objects whose access key another session holds
-  // exclusively, and parents on other shards for which there is no answer.
+  // exclusively, and remote directories for which there is no answer.
   [[nodiscard]] const std::vector<InodeId>& get_contested_ids() const { return contested_ids_; }
   [[nodiscard]] const absl::btree_set<InodeId>& get_unknown_ids() const { return unknown_ids_; }
   // Whether an object with several links has `verdict`.
@@ -70,9 +74,12 @@ class AncestorWalk {
     std::optional<std::vector<InodeId>> named_child_ids;  // Ascending. Loaded on demand.
   };
 
-  Node load_node(InodeId inode_id);
+  // Whether a directory without a node is decided by a SearchCheckRequest.
+  [[nodiscard]] bool is_remote(InodeId directory_id) const;
+  Verdict judge_remote_directory(InodeId directory_id);
+  Node load_node(InodeId inode_id, uint64_t& loaded_bytes);
   bool may_search_former_ancestors(InodeId orphan_id, const proto::Access& access);
-  // A local parent must have a node.
+  // A parent must be remote or have a node.
   Verdict judge_link(InodeId parent_id, InodeId child_id);
   const std::vector<InodeId>& get_named_child_ids(InodeId directory_id);
   [[nodiscard]] LeaseMode get_access_mode(InodeId inode_id) const;
@@ -87,16 +94,19 @@ class AncestorWalk {
   absl::btree_map<std::string, bool> searchable_chains_;      // Of former ancestors, by id.
   InodeId committed_id_ = 0;
   InodeId proven_id_ = 0;
-  uint64_t loaded_bytes_ = 0;
+  bool is_continuation_ = false;
+  uint64_t object_bytes_ = 0;
+  uint64_t ancestor_bytes_ = 0;
   size_t segment_budget_ = tables_.leases.get_options().max_segment_count;
   uint64_t named_child_count_ = 0;
   std::vector<InodeId> contested_ids_;
   absl::btree_set<InodeId> unknown_ids_;
 };
 
-// Answers `request` from the directories whose access keys its session holds. A long chain of
-// ancestors is truncated, and the caller requests the rest.
-[[nodiscard]] proto::AncestorReply list_leased_ancestors(const ShardTables& tables,
-                                                         const proto::AncestorRequest& request);
+// A long chain of ancestors is truncated, and the caller requests the rest. `is_recalled` tells
+// whether a recall of the request's session overlaps a range.
+[[nodiscard]] proto::AncestorReply list_directory_ancestors(
+    const ShardTables& tables, const proto::AncestorRequest& request,
+    absl::FunctionRef<bool(const KeyRange&)> is_recalled);
 
 }  // namespace epochfs::server

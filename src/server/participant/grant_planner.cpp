@@ -98,9 +98,7 @@ Result<void> GrantPlanner::add_required_range(const proto::AcquireRequest& reque
                         inputs_.session_id);
     }
     return make_error(std::errc::permission_denied,
-                      "the credential may not search a path to inode_id={}, or checking one "
-                      "exceeds the limits on ancestors and leased names",
-                      inode_id);
+                      "the credential may not search a path to inode_id={}", inode_id);
   }
   const proto::Object* object = draft_.load_object(inode_id);
   if (range.overlaps(ObjectParts(inode_id).entries) && !may_list(object)) {

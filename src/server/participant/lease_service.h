@@ -47,6 +47,9 @@ class LeaseService {
   void revoke_leases(const proto::RevokeRequest& request);
   void end_session(SessionId session_id);
 
+  [[nodiscard]] bool is_recalled(SessionId session_id, const KeyRange& range) const {
+    return recalls_.overlaps_recall(session_id, range);
+  }
   [[nodiscard]] std::vector<proto::Blocker> list_blockers() const {
     return scheduler_.list_blockers();
   }

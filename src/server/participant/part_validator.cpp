@@ -157,6 +157,11 @@ Result<void> PartValidator::begin_object(const proto::ObjectChange& change) {
   }
   if (writer_.rights.is_restricted()) {
     RETURN_IF_ERROR(authorize_change(writer_.rights, record_, change, reply_));
+    if (const auto& parent_ids = record_.access().parent_ids();
+        parent_ids.size() == 1 && change.inode_id() != kRootInodeId &&
+        reported_parent_ids_.insert(parent_ids[0]).second) {
+      reply_.add_parent_ids(parent_ids[0]);
+    }
   }
   RETURN_IF_ERROR(
       check_resulting_state(change.has_access() ? change.access() : record_.access(), change));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -65,6 +67,7 @@ class PartValidator final : public PartValidation {
 
   UsageChange usage_;
   proto::ValidateReply reply_;
+  absl::flat_hash_set<InodeId> reported_parent_ids_;
   LinkBalance links_;
 };
 

@@ -95,7 +95,9 @@ class ShardParticipant final : public Participant {
 
   [[nodiscard]] proto::AncestorReply list_ancestors(
       const proto::AncestorRequest& request) const override {
-    return list_leased_ancestors(tables_, request);
+    return list_directory_ancestors(tables_, request, [&](const KeyRange& range) {
+      return leases_.is_recalled(request.session_id(), range);
+    });
   }
 
   std::unique_ptr<PartValidation> start_validation(SessionId session_id,

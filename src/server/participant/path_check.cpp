@@ -1,6 +1,9 @@
 #include "server/participant/path_check.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <bit>
 #include <functional>
 #include <utility>
 
@@ -13,10 +16,23 @@ namespace {
 
 using Verdict = AncestorWalk::Verdict;
 
-// A path of PATH_MAX bytes changes its shard at most this often.
-constexpr uint32_t kMaxHopCount = 2048;
+// From this hop on, requests detect a cycle. Earlier, concurrent moves could imitate one.
+constexpr uint32_t kMinCycleHopCount = 2048;
 constexpr int kMaxOutdatedCount = 8;
 constexpr Duration kStallTimeout = std::chrono::seconds(1);
+
+// Brent's algorithm. Shards that were restored from different copies can hold a cycle. Returns
+// false if `request` has the directories of the marked hop, and otherwise sets its marker.
+bool advance_cycle_marker(uint64_t marker, proto::SearchCheckRequest& request) {
+  if (request.hop_count() < kMinCycleHopCount) {
+    return true;
+  }
+  const uint64_t hash =
+      get_entry_position(fmt::format("{} {}", fmt::join(request.required_directory_ids(), ","),
+                                     fmt::join(request.optional_directory_ids(), ",")));
+  request.set_cycle_marker(std::has_single_bit(request.hop_count()) ? hash : marker);
+  return hash != marker;
+}
 
 }  // namespace
 
@@ -119,6 +135,12 @@ bool PathCheck::judge_required_objects() {
   for (const KeyRange& range : query_.required_ranges) {
     walk_->add_known_name(range);
   }
+  for (const proto::Lease& hint : query_.entry_hints) {
+    walk_->add_known_name(get_range(hint));
+  }
+  if (query_.hop_count != 0) {
+    walk_->set_continuation();
+  }
   bool is_decided = true;
   for (const KeyRange& range : query_.required_ranges) {
     is_decided = walk_->judge_object(range.begin.inode_id) != Verdict::kUndecided && is_decided;
@@ -166,12 +188,10 @@ void PathCheck::request_answers(const absl::btree_set<InodeId>& required_ids) {
     if (is_required) {
       answers_.try_emplace(inode_id);  // Not searchable, unless the reply lists it.
     }
-    if (query_.hop_count < kMaxHopCount) {
-      proto::SearchCheckRequest& request = *requests[get_shard_id(inode_id)].mutable_search_check();
-      (is_required ? request.mutable_required_directory_ids()
-                   : request.mutable_optional_directory_ids())
-          ->Add(inode_id);
-    }
+    proto::SearchCheckRequest& request = *requests[get_shard_id(inode_id)].mutable_search_check();
+    (is_required ? request.mutable_required_directory_ids()
+                 : request.mutable_optional_directory_ids())
+        ->Add(inode_id);
   }
   for (auto& [shard_id, peer_request] : requests) {
     proto::SearchCheckRequest& request = *peer_request.mutable_search_check();
@@ -179,6 +199,10 @@ void PathCheck::request_answers(const absl::btree_set<InodeId>& required_ids) {
     *request.mutable_credential() = query_.credential;
     request.set_priority(query_.priority);
     request.set_hop_count(query_.hop_count + 1);
+    *request.mutable_entry_hints() = query_.entry_hints;
+    if (!advance_cycle_marker(query_.cycle_marker, request)) {
+      continue;
+    }
     calls_[shard_id] =
         context_.call_shard(shard_id, std::move(peer_request),
                             std::bind_front(&PathCheck::handle_answer, this, shard_id));
@@ -222,6 +246,7 @@ void PathCheck::handle_stall() {
 PathQuery make_path_query(const proto::RelayedRequest& relayed) {
   const proto::AcquireRequest& acquire = relayed.request().acquire();
   PathQuery query{relayed.request().session_id(), relayed.credential(), acquire.priority()};
+  query.entry_hints = acquire.entry_hints();
   for (const proto::Lease& lease : acquire.required()) {
     query.required_ranges.push_back(get_range(lease));
   }
@@ -250,6 +275,8 @@ PathQuery make_path_query(const proto::RelayedRequest& relayed) {
 PathQuery make_path_query(const proto::SearchCheckRequest& request) {
   PathQuery query{request.session_id(), request.credential(), request.priority(),
                   request.hop_count()};
+  query.entry_hints = request.entry_hints();
+  query.cycle_marker = request.cycle_marker();
   for (const InodeId inode_id : request.required_directory_ids()) {
     query.required_ranges.push_back(make_key_range(inode_id, kAccessPosition));
   }

@@ -26,9 +26,12 @@ struct PathQuery {
   std::vector<InodeId> optional_ids;      // Unreachable if a decision would need a recall.
   InodeId proven_id = 0;                  // The object of a valid LookupProof.
   InodeId committed_id = 0;               // The request asks for nothing but its committed status.
+  google::protobuf::RepeatedPtrField<proto::Lease> entry_hints;  // See AcquireRequest.
+  uint64_t cycle_marker = 0;                                     // See SearchCheckRequest.
 };
 
-// Decides a PathQuery, and asks other shards about the ancestors that they hold.
+// Decides a PathQuery, and asks other shards about the ancestors that they hold. It asks
+// its own shard in the same way about those beyond the limit of one walk.
 //
 // Their answers were true at some time during the call, so they cover only records that have not
 // changed since it began. Otherwise `chmod 700 directory; echo secret > directory/file` could

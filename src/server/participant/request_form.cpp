@@ -43,6 +43,7 @@ Result<void> check_acquire(const proto::AcquireRequest& request,
                                     kMaxMergeableInodeCount));
   RETURN_IF_ERROR(
       check_range_count("status_read_ids", request.status_read_ids_size(), kMaxStatusReadCount));
+  RETURN_IF_ERROR(check_range_count("entry_hints", request.entry_hints_size(), kMaxEntryHintCount));
   RETURN_IF_ERROR(check_range_count("committed_status_ids", request.committed_status_ids_size(),
                                     kMaxRangeCount));
   RETURN_IF_ERROR(check_range_count("traversed_directory_ids",
