@@ -1,6 +1,6 @@
 # Bug 368: a process that held no lock gets `EIO` after the holder has closed its file
 
-Status: fixed from Linux 6.9 on.
+Status: fixed from Linux 6.9 on, and a limit before.
 
 ## Found by
 
@@ -52,3 +52,15 @@ While a descriptor with a lost lock is open, each change by a suspected process 
 A daemon that may not trace is [refused](../root-only-daemon.md). A thread with its own descriptor table still counted as a holder, because
 `pidfd_getfd` reached only the table of the main thread. The probe now opens each table's thread with `PIDFD_THREAD`, which Linux 6.9 added.
 Older kernels cannot duplicate such a descriptor. `test_another_descriptor_in_a_private_table_makes_no_holder` failed before, and passes.
+
+## Limit before Linux 6.9
+
+The daemon must learn which handle a descriptor in a private table has. In the source of Debian's Linux 6.1, no interface tells it:
+
+- `pidfd_getfd` (kernel/pid.c) takes only a pidfd, and reads the table of that task. `pidfd_prepare` (kernel/fork.c) refuses a thread that does not lead its group.
+- `fdinfo` (fs/proc/fd.c) has the offset, flags, mount and inode, which two opens can share. FUSE has no `show_fdinfo`. The locks that it lists are the kernel's own,
+  and `fuse_file_flock` records none if the daemon implements locks.
+- `kcmp` compares two descriptors. The one in the private table may be the last of its handle, so none is left to compare it with.
+- Opening `/proc/PID/task/TID/fd/N` creates a new handle.
+
+So such a process counts as a holder. The opposite assumption would let a real holder write, which is bug 514.

@@ -213,6 +213,31 @@ TEST_F(EventOrder, AFillAfterATruncationWaitsForTheNewSizeWhileAnEarlierRefreshH
   EXPECT_EQ(writer_.run_attempt(read_page), "");
 }
 
+// linkat of a descriptor uses the kernel's mode without a request.
+TEST_F(EventOrder, ADirectWriteRepeatsAnIgnoredRefreshOfItsClearedSetIdBit) {
+  ASSERT_OK(writer_.set_attributes("/d/file", {.mode = S_ISUID | 0777U, .size_bytes = 4}));
+  const KernelAttributes old_attributes = [&] {
+    KernelAttributes& reported = coherence_.get_inodes().find_inode(file_id_)->reported;
+    reported.mode = S_ISUID | 0777U;
+    reported.size_bytes = 4;
+    return reported;
+  }();
+  coherence_.get_writes().open_file(kWriterThreadId, file_id_, O_WRONLY);
+  const RequestPointer write =
+      start_request(kWriterThreadId, {RequestKind::kDirectWrite, file_id_, {0, 4}});
+  ASSERT_OK(writer_.run_attempt([&](client::Operation& operation) {
+    return coherence_.get_writes().write_data(*write, operation, "data",
+                                              {.mode_bits_to_clear = S_ISUID});
+  }));
+  ASSERT_THAT(coherence_.get_writes().prepare_write_reply(*write), FailsWith(kPostponed));
+  kernel_.refreshes.at(0).on_done(old_attributes);
+  ASSERT_THAT(coherence_.get_writes().prepare_write_reply(*write), FailsWith(kPostponed));
+  ASSERT_EQ(kernel_.refreshes.size(), 2);
+  EXPECT_EQ(kernel_.refreshes[1].expected.mode, 0777);
+  kernel_.refreshes[1].on_done(kernel_.refreshes[1].expected);
+  EXPECT_TRUE(coherence_.get_writes().prepare_write_reply(*write));
+}
+
 // The caller would truncate the pages at an unknown time, possibly after the next extension.
 TEST_F(EventOrder, NoReaderReceivesTheSmallerSizeOfAnUnreachableFile) {
   const auto send_getattr = [&](Request& request) {

@@ -6,6 +6,7 @@ Expected: as on ext4, the link succeeds.
 With --control, a `stat` precedes the link.
 With --descriptor, the source of the link is an O_PATH descriptor.
 With --cached, the write uses the page cache. With --extend, it extends the file.
+With --io-uring, it is submitted through io_uring.
 """
 
 import os
@@ -13,6 +14,7 @@ import sys
 
 from support.cluster import start_cluster
 from support.files import create_object, read_file
+from support.io_uring import IORING_OP_WRITE, Ring
 from support.runner import IS_CONTROL, run_reproducer
 from support.user_process import OTHER_USER_ID, USER_ID
 
@@ -22,7 +24,13 @@ def write_and_link(path):
     if "--descriptor" in sys.argv:
         source_path = f"/proc/self/fd/{os.open(path, os.O_PATH)}"
     descriptor = os.open(path, os.O_RDWR if "--cached" in sys.argv else os.O_WRONLY)
-    os.write(descriptor, b"longer" if "--extend" in sys.argv else b"new")
+    data = bytearray(b"longer" if "--extend" in sys.argv else b"new")
+    if "--io-uring" in sys.argv:
+        ring = Ring(1)
+        ring.submit_request(IORING_OP_WRITE, descriptor, data)
+        assert ring.wait_for_result() == len(data)
+    else:
+        os.write(descriptor, data)
     os.close(descriptor)
     if IS_CONTROL:
         os.stat(path)
