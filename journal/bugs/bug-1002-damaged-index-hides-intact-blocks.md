@@ -1,6 +1,6 @@
 # Bug 1002: a damaged table index makes a store's intact blocks unavailable for repairs
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -28,9 +28,15 @@ Two obstacles follow from the code; neither was traced in that run:
 - `record_table_damage` marks all keys from the failed key to the table's largest as damaged. The table may hold a later version
   of each, so an intact block of an older table is not known to be current.
 
-A fix must therefore read the table's data blocks without its index, for example to rebuild the index before the store opens.
-docs/damage.md and docs/guarantees.md state the limit, and damage.md tells operators to keep `damaged/`.
+## Fix
+
+`storage/table_rebuild.cpp` reads the table without its index. In table format 5 a data block delimits itself: its restart array
+parses as an empty key, and its checksum confirms the boundary. If the blocks reach from the manifest's smallest key to its largest, the table gets
+a new index, properties and footer, at its old size. The store then opens with all its records, and needs no peer.
+
+A table with damage in both its metadata and a data block still moves the store to `damaged/`.
 
 ## Tests
 
 `tests/reproducers/faults/damaged_index_hides_intact_blocks.py` showed it in 2 of 2 runs. The control passed in 2 of 2.
+It passes now, and so does `DamagedTable.MetadataThatPreventsTheOpenIsRebuilt`.

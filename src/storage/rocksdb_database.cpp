@@ -17,6 +17,7 @@
 #include "base/units.h"
 #include "storage/file.h"
 #include "storage/garbage_collector.h"
+#include "storage/table_rebuild.h"
 
 namespace epochfs::storage {
 namespace {
@@ -42,8 +43,7 @@ class ErrorLogger final : public rocksdb::Logger {
 
 rocksdb::BlockBasedTableOptions make_table_options(uint64_t cache_bytes) {
   rocksdb::BlockBasedTableOptions options;
-  // The default rises with RocksDB's releases, and an older release cannot read the result.
-  options.format_version = 5;
+  options.format_version = kTableFormatVersion;
   // Debian's build has no hardware CRC32C.
   options.checksum = rocksdb::kXXH3;
   options.block_size = 16 * kKiB;
@@ -117,6 +117,8 @@ rocksdb::Options make_database_options(uint64_t memory_bytes) {
   options.info_log = std::make_shared<ErrorLogger>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
+  // A rebuilt table lacks the properties from which its id derives.
+  options.verify_sst_unique_id_in_manifest = false;
 #if ROCKSDB_MAJOR * 100 + ROCKSDB_MINOR >= 806
   // A table has fewer records than its properties say once a damaged block is dropped.
   options.compaction_verify_record_count = false;
@@ -126,12 +128,19 @@ rocksdb::Options make_database_options(uint64_t memory_bytes) {
 
 Result<std::unique_ptr<rocksdb::DB>> open_database(const std::filesystem::path& directory,
                                                    const rocksdb::Options& options) {
-  rocksdb::DB* handle = nullptr;
-  rocksdb::Status status = rocksdb::DB::Open(options, directory, &handle);
-  std::unique_ptr<rocksdb::DB> database(handle);
-  if (status.ok()) {
-    status = prepare_tables(*database);
-  }
+  std::unique_ptr<rocksdb::DB> database;
+  rocksdb::Status status;
+  do {
+    rocksdb::DB* handle = nullptr;
+    status = rocksdb::DB::Open(options, directory, &handle);
+    database.reset(handle);
+    if (status.ok()) {
+      status = prepare_tables(*database);
+    }
+    if (!status.ok()) {
+      database.reset();
+    }
+  } while (status.IsCorruption() && rebuild_damaged_tables(directory, options, status.ToString()));
   if (is_unknown_format(status)) {
     return make_error(std::errc::not_supported,
                       "directory={:?} has a format that RocksDB {} cannot read. Start the build "

@@ -95,6 +95,48 @@ TEST_P(DamagedTable, ScanOmitsOnlyTheIntervalsThatItReports) {
   EXPECT_TRUE(GetParam() || repair_count >= 3);
 }
 
+TEST_P(DamagedTable, MetadataThatPreventsTheOpenIsRebuilt) {
+  ASSERT_TRUE(open_rocksdb_store(directory, {}));
+  // The second round damages the rebuilt tables.
+  for (const uint64_t damaged_bytes : {800, 20}) {
+    for (const std::filesystem::path& table : list_files(directory, ".sst")) {
+      overwrite_bytes(table, std::filesystem::file_size(table) - damaged_bytes,
+                      make_random_bytes(world.get_random(), damaged_bytes));
+    }
+    const auto store = get_or_abort(open_rocksdb_store(directory, {}));
+    EXPECT_TRUE(read_range(*store) == expected);
+    for (const auto& [key, value] : expected) {
+      EXPECT_TRUE(store->get_value(key) == value) << key;
+    }
+    EXPECT_FALSE(store->get_damage().has_damage());
+  }
+  const auto store = get_or_abort(open_rocksdb_store(directory, {}));
+  store->collect_garbage({.temporary_bytes = kGiB, .is_space_scarce = true});
+  EXPECT_TRUE(read_range(*store) == expected);
+}
+
+TEST_P(DamagedTable, TableWithADamagedDataBlockIsNotRebuilt) {
+  ASSERT_TRUE(open_rocksdb_store(directory, {}));
+  const std::filesystem::path table = list_files(directory, ".sst").front();
+  const uint64_t size_bytes = std::filesystem::file_size(table);
+  flip_bit(table, size_bytes - 1);
+  flip_bit(table, size_bytes - (2 * kKiB));
+
+  EXPECT_EQ(open_rocksdb_store(directory, {}).error().code, kDamageErrorCode);
+}
+
+TEST_P(DamagedTable, FlippedBitInTheFormatVersionIsNoLaterFormat) {
+  ASSERT_TRUE(open_rocksdb_store(directory, {}));
+  for (unsigned bit = 1; bit <= UINT8_MAX; bit *= 2) {
+    const std::filesystem::path table = list_files(directory, ".sst").front();
+    overwrite_bytes(table, std::filesystem::file_size(table) - 12,
+                    std::string(1, static_cast<char>(kTableFormatVersion ^ bit)));
+    const auto store = open_rocksdb_store(directory, {});
+    ASSERT_TRUE(store) << store.error().message;
+    EXPECT_TRUE(read_range(**store) == expected);
+  }
+}
+
 TEST_P(DamagedTable, RepairRemovesTheRecordsThatADroppedBlockHadDeleted) {
   auto store = get_or_abort(open_rocksdb_store(directory, {}));
   store->apply_batch(make_batch({{"50", std::nullopt}, {"60", expected["60"] = "new"}}));

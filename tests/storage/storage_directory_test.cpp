@@ -166,6 +166,15 @@ TEST_F(StorageDirectoryTest, TableOfALaterRocksDbIsRefusedAndKept) {
   expect_original_content();
 }
 
+TEST_F(StorageDirectoryTest, LaterFormatIsRefusedEvenIfItsVersionDiffersInOneBit) {
+  const std::filesystem::path table_path = find_file(".sst");
+  const uint64_t size_bytes = std::filesystem::file_size(table_path);
+  overwrite_bytes(table_path, size_bytes - 52, {"\x3e\x00\x7a\x00", 4});
+  overwrite_bytes(table_path, size_bytes - 12, "\x45");
+
+  EXPECT_EQ(open_directory().error().code, std::errc::not_supported);
+}
+
 TEST_F(StorageDirectoryTest, SecondDamageKeepsTheFilesOfTheFirst) {
   for (int round = 0; round < 2; ++round) {
     std::filesystem::remove(find_file("CURRENT"));
