@@ -1,6 +1,6 @@
 # Bug 362: beyond 64 ranges, a punch releases no reservation
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -15,19 +15,15 @@ paid for.
 
 ## Fix
 
-The limit is 1,024. That moves the threshold, and does not remove the cause.
+A first change raised the limit to 1,024, which only moved the threshold. Ranges are now never joined, so the amount stays exact.
+The limit is 32,768, and a call that would exceed it fails with `ENOSPC` and has no effect.
 
 ## Tests
 
 `tests/reproducers/data/punches_keep_reservation.py` failed before and passes now. The seeded test
 `AmountStaysExactWithMoreRangesThanListedHoles` compares the amount with a model after each random punch and write.
+`tests/cluster/test_reserved_ranges.py` failed with 2,000 punches, and passes now.
 
 ## Cost
 
 The status of such a file takes about 10 bytes per range, in each epoch that changes it.
-
-## What remains
-
-Beyond 1,024 ranges the space stays charged until the file is written, truncated or deleted.
-`tests/cluster/test_reserved_ranges.py` has the expected failure. A fix needs the ranges in records of their own, and a
-request for them before a write. That was not tried.

@@ -44,17 +44,6 @@ void normalize_ranges(proto::Status& status) {
   }
 }
 
-void join_closest_ranges(BlockSet& ranges) {
-  while (get_run_count(ranges) > kMaxReservedRangeCount) {
-    BlockRun shortest{0, UINT64_MAX};
-    for (int index = 1; index < get_run_count(ranges); ++index) {
-      const BlockRun gap{get_run(ranges, index - 1).end, get_run(ranges, index).begin};
-      shortest = gap.end - gap.begin < shortest.end - shortest.begin ? gap : shortest;
-    }
-    insert_blocks(ranges, shortest);
-  }
-}
-
 // Sets the amount to what the ranges may need, but to at most `limit_bytes`.
 void update_amount(proto::Status& status, const StoredLengthGetter& get_stored_length,
                    uint64_t limit_bytes) {
@@ -66,14 +55,20 @@ void update_amount(proto::Status& status, const StoredLengthGetter& get_stored_l
                                       limit_bytes - cost_bytes);
   }
   status.set_reserved_bytes(std::min(cost_bytes, limit_bytes));
-  if (get_run_count(status.reserved_ranges()) > kMaxReservedRangeCount) {
-    status.set_has_unpaid_ranges(true);
-    join_closest_ranges(*status.mutable_reserved_ranges());
-  }
   normalize_ranges(status);
 }
 
 }  // namespace
+
+Result<void> check_reservation_limits(const proto::Status& status) {
+  const int range_count = get_run_count(status.reserved_ranges());
+  if (status.reserved_bytes() > kMaxReservedBytes || range_count > kMaxReservedRangeCount) {
+    return make_error(
+        std::errc::no_space_on_device, "reserved_bytes={} exceeds {}, or range_count={} exceeds {}",
+        status.reserved_bytes(), kMaxReservedBytes, range_count, kMaxReservedRangeCount);
+  }
+  return {};
+}
 
 uint64_t get_reserved_length(const proto::Status& status, uint64_t block_index) {
   const BlockSet& ranges = status.reserved_ranges();

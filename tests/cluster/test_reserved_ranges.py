@@ -11,16 +11,7 @@ LIBC = ctypes.CDLL(None)
 LIBC.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
 
 
-class RetainedReservation(AssertionError):
-    pass
-
-
-BEYOND_LIMIT = pytest.mark.xfail(
-    raises=RetainedReservation, strict=True, reason="bug 362: over 1,024 ranges are joined"
-)
-
-
-@pytest.mark.parametrize("punch_count", [1000, pytest.param(2000, marks=BEYOND_LIMIT)])
+@pytest.mark.parametrize("punch_count", [1000, 2000])
 def test_punches_release_their_reservation(start_cluster, punch_count):
     cluster = start_cluster(servers=1, shards=1, mounts=1, capacity="256MiB", rtt="1ms")
     file_bytes = 4000 * BLOCK_BYTES
@@ -30,5 +21,4 @@ def test_punches_release_their_reservation(start_cluster, punch_count):
         for offset in range(0, file_bytes, step_bytes):
             assert LIBC.fallocate(file.fileno(), PUNCH_MODE, offset, step_bytes // 2) == 0
     with (cluster.mounts[0] / "second").open("wb") as file:
-        if LIBC.fallocate(file.fileno(), 0, 0, file_bytes // 2) != 0:
-            raise RetainedReservation
+        assert LIBC.fallocate(file.fileno(), 0, 0, file_bytes // 2) == 0

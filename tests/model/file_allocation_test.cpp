@@ -87,5 +87,25 @@ TEST(FileAllocation, AReservationCoversEachUnwrittenBlockOnce) {
   EXPECT_EQ(status.reserved_bytes(), block_cost_bytes);
 }
 
+TEST(ReservedRanges, StayExactUpToTheLimitAndAreRefusedBeyondIt) {
+  const auto get_stored_length = [](uint64_t) { return uint64_t{0}; };
+  const uint64_t block_cost_bytes = get_block_cost(kBlockBytes).bytes;
+  proto::Status status;
+  for (uint64_t index = 0; index + 1 < kMaxReservedRangeCount; ++index) {
+    status.add_reserved_ranges(4 * index * kBlockBytes);
+    status.add_reserved_ranges(((4 * index) + 3) * kBlockBytes);
+    status.set_reserved_bytes(status.reserved_bytes() + (3 * block_cost_bytes));
+  }
+  const uint64_t expected_bytes = status.reserved_bytes() - block_cost_bytes;
+
+  remove_reserved_range(status, {kBlockBytes, 2 * kBlockBytes}, get_stored_length);
+  EXPECT_EQ(status.reserved_bytes(), expected_bytes);
+  EXPECT_FALSE(status.has_unpaid_ranges());
+  EXPECT_TRUE(check_reservation_limits(status));
+
+  remove_reserved_range(status, {5 * kBlockBytes, 6 * kBlockBytes}, get_stored_length);
+  EXPECT_EQ(check_reservation_limits(status).error().code, std::errc::no_space_on_device);
+}
+
 }  // namespace
 }  // namespace epochfs

@@ -378,11 +378,9 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
   } else if (freed.begin < freed.end) {
     ASSIGN_OR_RETURN(const uint64_t reserved_bytes, get_remaining_reservation(*inode, freed_range));
     status.set_reserved_bytes(reserved_bytes);
+    erase_blocks(*status.mutable_reserved_ranges(), {freed_range.begin, freed_range.end});
   }
-  if (status.reserved_bytes() > kMaxReservedBytes) {
-    return make_error(std::errc::no_space_on_device, "reserved_bytes={} exceeds {}",
-                      status.reserved_bytes(), kMaxReservedBytes);
-  }
+  RETURN_IF_ERROR(check_reservation_limits(status));
   if (!options.keeps_size && range.end > status.size_bytes()) {
     RETURN_IF_ERROR(adjust_page_reservation(*inode, range.end));
   }
