@@ -32,6 +32,15 @@ because they check no search permission there.
 A shard that missed the 2 s timeout of the status query counted as empty. Its last known usage could
 be hours old, so `statfs` now asks again until every shard answers.
 
+## The source in the mount table
+
+`sync`, `syncfs` and `umount` reach the daemon only through a `fuseblk` mount, whose source is the path of a block device. `df` showed `/dev/loop31`, and
+`df --local` listed it. gnulib takes any source with a colon for a remote one, and the kernel shows the path as it was given. So one thread with its own working
+directory mounts through a relative symlink named `epochfs:HOST:PORT`. The list of servers in fstab could exceed `NAME_MAX`, so the name has only the first,
+and the helper still records `_netdev` itself.
+
+`updatedb` selects by type. `/etc/updatedb.conf` is another package's conffile, so a drop-in adds the two types to its service instead.
+
 ## What a real Debian 12 machine showed
 
 The separate machines for the deployment page had a recent kernel and no systemd. Everything worked

@@ -19,6 +19,8 @@ install(FILES epochfs-edge.service epochfs-mounts.service epochfs-server.service
 set(unit_link ${CMAKE_CURRENT_BINARY_DIR}/epochfs-mounts.service)
 file(CREATE_LINK ../epochfs-mounts.service ${unit_link} SYMBOLIC)
 install(FILES ${unit_link} DESTINATION lib/systemd/system/multi-user.target.wants)
+install(FILES plocate-updatedb.conf DESTINATION lib/systemd/system/plocate-updatedb.service.d
+        RENAME epochfs.conf)
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME epochfs)
 install(FILES alerts.yml DESTINATION share/epochfs)
 install(FILES ${manual} DESTINATION share/man/man1)

@@ -72,6 +72,12 @@ def list_mount_points(directory: Path) -> list[Path]:
     return sorted(path for path in paths if path.is_relative_to(directory))
 
 
+def find_block_device(mount_path: Path | str) -> str:
+    """Returns the path of the device of a fuseblk mount, without accessing the mount."""
+    number = subprocess.check_output(["findmnt", "-no", "MAJ:MIN", mount_path], text=True).strip()
+    return f"/dev/{Path('/sys/dev/block', number).resolve().name}"
+
+
 class Cluster:
     """A local cluster. Each keyword is an option of `cluster up`; `mount_options` is -o."""
 

@@ -8,7 +8,7 @@ import sys
 import time
 
 import pytest
-from harness import TIMEOUT_SECONDS, list_mount_points, wait_until
+from harness import TIMEOUT_SECONDS, find_block_device, list_mount_points, wait_until
 from posix_support import add_mount, get_mount_status, needs_root
 from system_calls import call_libc
 
@@ -24,7 +24,7 @@ def get_unsaved_count(path):
 
 def make_device_sync_command(mount):
     """Repeats the last step of syncfs, which is all that Linux before 6.18 shows to the daemon."""
-    device = subprocess.check_output(["findmnt", "-no", "SOURCE", mount], text=True).strip()
+    device = find_block_device(mount)
     return [sys.executable, "-c", f"import os; os.fsync(os.open({device!r}, os.O_RDONLY))"]
 
 

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from harness import EPOCHFS, list_mount_points, run_epochfs, wait_until
-from posix_support import make_mount_command
+from posix_support import add_mount, make_mount_command
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mount(8) needs root")
 
@@ -214,3 +214,23 @@ def test_shutdown_unit_flushes_and_ends_a_busy_mount(prefix, shared_cluster, tmp
         os.close(descriptor)
         assert list_daemons(tmp_path) == []
     assert (shared_cluster.mounts[0] / "directory").is_dir()
+
+
+def test_package_includes_the_known_issues_and_the_changelog(prefix):
+    assert {"known-issues.md", "CHANGELOG.md"} <= set(os.listdir(prefix / "share/doc/epochfs"))
+
+
+@needs_root
+@pytest.mark.parametrize("options", ["rw", "sync=relay", "sync=ignore"])
+def test_df_and_updatedb_omit_a_mount(prefix, shared_cluster, tmp_path, options):
+    drop_in = prefix / "lib/systemd/system/plocate-updatedb.service.d/epochfs.conf"
+    pruned_types = shlex.split(drop_in.read_text().split("--add-prunefs")[1])[0].split()
+
+    with add_mount(shared_cluster, tmp_path, options) as mount:
+        row = subprocess.check_output(["df", "--output=source,fstype", mount], text=True)
+        local_listing = subprocess.run(["df", "--local", mount], capture_output=True).stdout
+
+    source, mount_type = row.split()[-2:]
+    assert source == f"epochfs:{shared_cluster.get_address('server-0')}"
+    assert local_listing == b""
+    assert mount_type in pruned_types

@@ -13,6 +13,7 @@ import signal
 import subprocess
 import time
 
+from harness import find_block_device
 from support.cluster import start_cluster
 from support.files import read_file
 from support.processes import EPOCHFS, run_epochfs
@@ -20,8 +21,8 @@ from support.runner import IS_CONTROL, run_reproducer
 
 
 def sync_relay_device(mount_path):
-    device_path = subprocess.check_output(["findmnt", "-no", "SOURCE", mount_path], text=True)
-    with open(device_path.strip(), "rb") as device:
+    device_path = find_block_device(mount_path)
+    with open(device_path, "rb") as device:
         os.fsync(device)
 
 
