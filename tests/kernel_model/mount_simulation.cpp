@@ -73,7 +73,7 @@ MountOptions draw_mount_options(uint64_t seed, SeededRandom& random) {
 
 class MountSimulation {
  public:
-  explicit MountSimulation(uint64_t seed)
+  MountSimulation(uint64_t seed, bool uses_ring)
       : seed_(seed),
         random_(~seed),
         cluster_(draw_cluster_options(seed, random_)),
@@ -89,11 +89,17 @@ class MountSimulation {
     }
     spdlog::debug("fault_level={} capacity_bytes={} {}", static_cast<int>(fault_level_),
                   cluster_.get_options().capacity_bytes, describe_workload(workload_));
+    const auto draw_options = [&] {
+      MountOptions options = draw_mount_options(seed, random_);
+      options.uses_ring = uses_ring;
+      options.kernel_version = uses_ring ? kPruneVersion : options.kernel_version;
+      return options;
+    };
     for (uint32_t index = 0, count = random_.draw_between(2, 3); index < count; ++index) {
-      add_mount(draw_mount_options(seed, random_));
+      add_mount(draw_options());
     }
     if (seed >= kFirstReadOnlySeed && seed < kFirstResizeSeed) {
-      MountOptions options = draw_mount_options(seed, random_);
+      MountOptions options = draw_options();
       options.coherence.has_open_requests = false;
       add_mount(options);
     }
@@ -333,6 +339,8 @@ class MountSimulation {
 
 }  // namespace
 
-Result<uint64_t> run_mount_simulation(uint64_t seed) { return MountSimulation(seed).run_phases(); }
+Result<uint64_t> run_mount_simulation(uint64_t seed) {
+  return MountSimulation(seed % kRingSeedOffset, seed >= kRingSeedOffset).run_phases();
+}
 
 }  // namespace epochfs::kernel_model

@@ -22,6 +22,8 @@ inline constexpr uint64_t kFirstHotFileSeed = 4'000'000'000;
 inline constexpr uint64_t kFirstResizeSeed = 6'000'000'000;
 // From this seed on, the programs mostly link one file and replace one name.
 inline constexpr uint64_t kFirstHotLinkSeed = 20'000'000'000;
+// Added to any of these seeds, it makes all mounts use FUSE over io_uring.
+inline constexpr uint64_t kRingSeedOffset = 1'000'000'000'000;
 
 // Runs random programs and faults on two or three mounts of a simulated cluster, and checks every
 // result. Returns a hash of all events, which depends only on `seed`, or the first violation.

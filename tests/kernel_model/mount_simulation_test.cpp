@@ -103,6 +103,16 @@ TEST_P(MountSimulation, GivesOnlyRightAnswersDuringResizes) {
 #endif
 }
 
+TEST_P(MountSimulation, GivesOnlyRightAnswersOverIoUring) {
+  for (const uint64_t first_seed : {uint64_t{0}, kFirstReadOnlySeed, kFirstResizeSeed}) {
+    for (uint64_t index = 0; index < kSeedsPerGroup / 10; ++index) {
+      const uint64_t seed = kRingSeedOffset + first_seed + GetParam() + index;
+      const Result<uint64_t> result = run_mount_simulation(seed);
+      EXPECT_TRUE(result) << "seed=" << seed << ": " << result.error().message;
+    }
+  }
+}
+
 TEST(MountSimulationRegression, GivesOnlyRightAnswers) {
   spdlog::set_level(spdlog::level::critical);
   for (const uint64_t seed : kRecordedSeeds) {

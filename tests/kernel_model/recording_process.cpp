@@ -118,6 +118,8 @@ bool RecordingProcess::finish_call(Call call, const Result<Value>& result,
     const bool is_explained =
         !mount_.is_running() ||
         ((error == EINTR || error == ECANCELED) && thread.signal == Signal::kFatal) ||
+        // The daemon ends a killed write by failing a REMOVEXATTR, which the device withdraws.
+        (error == ENODATA && thread.signal == Signal::kFatal && machine_.connection.uses_ring) ||
         (error == ENOSPC && state_.may_lack_space && (is_mapping || !call.writes.empty())) ||
 
         result.error().message == kUnannouncedWriteMessage ||

@@ -74,6 +74,10 @@ SimulatedMount::SimulatedMount(SimulatedCluster& cluster, uint32_t index,
   runtime_->process = &client_->get_process();
   notifier_.attach_process(client_->get_process());
   adapter_->attach_client(client_->get_client());
+  machine_.connection.uses_ring = options.uses_ring;
+  if (options.uses_ring) {
+    adapter_->get_runner().expect_lost_interrupts();
+  }
   machine_.connection.attach_daemon(
       *runtime_, fuse::FuseAdapter::make_operations(options.coherence), adapter_.get());
   monitor_client();

@@ -20,6 +20,7 @@ struct MountOptions {
   fuse::CoherenceOptions coherence;
   Duration reclaim_interval{};  // The mean time between the runs of the flusher and the shrinker.
   fuse::PageExpiry* page_expiry = nullptr;
+  bool uses_ring = false;
 };
 
 // The production handlers, Coherence and client of one mount, under a modeled kernel. It records

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <chrono>
+#include <map>
 
 #include "base/probe.h"
 #include "fuse/process/thread_status.h"
@@ -52,6 +53,9 @@ void RequestRunner::hold_request(const FuseRequestPointer& request) {
   request->data_copy = request->data;
   request->data = request->data_copy;
   fuse_req_interrupt_func(request->handle, handle_interrupt, this);
+  if (may_lose_interrupts_ && !signal_check_timer_.is_pending()) {
+    signal_check_timer_.start_once(kSignalPollInterval, [this] { detect_lost_interrupts(); });
+  }
 }
 
 void RequestRunner::fail_all_requests(std::errc code) {
@@ -132,13 +136,35 @@ void RequestRunner::finish_request(const FuseRequestPointer& request, std::errc 
   }
 }
 
+// A signal makes the wait for a reply uninterruptible.
+void RequestRunner::detect_lost_interrupts() {
+  std::map<pid_t, ThreadStatus> statuses;
+  for (const auto& [sequence, request] : held_requests_) {
+    if (request->has_lost_interrupt) {
+      continue;
+    }
+    if (!statuses.contains(request->thread_id)) {
+      statuses[request->thread_id] =
+          read_thread_status(request->thread_id).value_or(ThreadStatus{});
+    }
+    const ThreadStatus& status = statuses[request->thread_id];
+    if (status.has_unblocked_signal && status.is_runnable) {
+      signal_check_timer_.start_once(kSignalPollInterval, [this] { detect_lost_interrupts(); });
+    } else {
+      request->has_lost_interrupt = status.has_unblocked_signal && status.is_uninterruptible;
+    }
+  }
+  cancel_terminated_requests();
+}
+
 // As on a local file system, only a wait for a lock reports EINTR to a process that survives. A
 // program would repeat any other call, although some or all of its requests may have been applied.
 // The kernel does not say which signal arrived, so a thread that cannot be inspected keeps waiting.
 void RequestRunner::cancel_terminated_requests() {
   for (const auto& entry : absl::btree_map<uint64_t, FuseRequestPointer>(held_requests_)) {
     const FuseRequestPointer& request = entry.second;
-    if (request->handle == nullptr || fuse_req_interrupted(request->handle) == 0) {
+    if (request->handle == nullptr ||
+        (fuse_req_interrupted(request->handle) == 0 && request->has_lost_interrupt != true)) {
       continue;
     }
     const std::optional<ThreadStatus> status = read_thread_status(request->caller.get_thread_id());

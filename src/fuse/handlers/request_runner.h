@@ -49,6 +49,7 @@ struct FuseRequest : Request {
 
   // Owned by RequestRunner.
   std::string data_copy;
+  std::optional<bool> has_lost_interrupt;  // Absent until it is checked.
   client::Client::OperationId operation_id = 0;
   // Whether this attempt returns the result of a committed mutation. No check may fail it.
   bool is_replayed = false;
@@ -62,7 +63,13 @@ using FuseRequestPointer = std::shared_ptr<FuseRequest>;
 class RequestRunner {
  public:
   RequestRunner(Runtime& runtime, client::Client& client, Coherence& coherence)
-      : client_(client), coherence_(coherence), interrupt_timer_(runtime) {}
+      : client_(client),
+        coherence_(coherence),
+        interrupt_timer_(runtime),
+        signal_check_timer_(runtime) {}
+
+  // Over io_uring, the kernel sends no INTERRUPT for a signal that precedes a request's delivery.
+  void expect_lost_interrupts() { may_lose_interrupts_ = true; }
 
   // Each does nothing if the request has been answered.
   void run_request(const FuseRequestPointer& request);
@@ -82,12 +89,15 @@ class RequestRunner {
 
   void run_attempt(const FuseRequestPointer& request, client::Operation& operation);
   void finish_request(const FuseRequestPointer& request, std::errc code = {});
+  void detect_lost_interrupts();
   void cancel_terminated_requests();
 
   client::Client& client_;
   Coherence& coherence_;
   absl::btree_map<uint64_t, FuseRequestPointer> held_requests_;  // By arrival_sequence.
   Timer interrupt_timer_;
+  Timer signal_check_timer_;
+  bool may_lose_interrupts_ = false;
 };
 
 }  // namespace epochfs::fuse

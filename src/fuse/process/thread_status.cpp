@@ -87,7 +87,11 @@ ThreadStatus parse_thread_status(std::istream& stream) {
       status.group_ids.assign(std::istream_iterator<uint32_t>(values), {});
     } else if (field == "SigPnd:" || field == "ShdPnd:") {
       pending_mask |= read_mask(values);
-    } else if (field == "SigBlk:" || field == "SigIgn:" || field == "SigCgt:") {
+    } else if (field == "SigBlk:") {  // It follows the pending masks.
+      const uint64_t blocked_mask = read_mask(values);
+      status.has_unblocked_signal = (pending_mask & ~blocked_mask) != 0;
+      non_fatal_mask |= blocked_mask;
+    } else if (field == "SigIgn:" || field == "SigCgt:") {
       non_fatal_mask |= read_mask(values);
     } else if (field == "CapEff:") {
       status.capability_mask = read_mask(values);

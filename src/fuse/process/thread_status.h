@@ -26,6 +26,7 @@ struct ThreadStatus {
   std::vector<uint32_t> group_ids;  // Supplementary groups.
   // Bit N is effective capability N, within the user namespace of the thread.
   uint64_t capability_mask = 0;
+  bool has_unblocked_signal = false;  // Any that is pending.
   // A signal is pending that ends the process before the current system call returns to it.
   bool has_fatal_signal = false;
 };

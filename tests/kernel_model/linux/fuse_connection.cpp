@@ -49,13 +49,16 @@ Result<FuseReply> FuseConnection::send_request(std::string description, Dispatch
                           [&](const Result<FuseReply>& reply) { result = reply; });
   const uint64_t request_id = last_request_id_;
   scheduler_.wait_until("reply", [&] { return result || thread.signal != Signal::kNone; });
-  if (!result && thread.signal == Signal::kFatal && queued_ids_.erase(request_id) != 0) {
+  if (!result && uses_ring && queued_ids_.contains(request_id)) {
+    PROBE("kernel.interrupt_lost");
+  } else if (!result && thread.signal == Signal::kFatal && queued_ids_.erase(request_id) != 0) {
     PROBE("kernel.request_withdrawn");
     end_request(request_id, EINTR);
   } else if (!result) {
     interrupt_request(request_id);
   }
-  scheduler_.wait_until("reply", [&] { return result.has_value(); });
+  scheduler_.wait_until(uses_ring ? "reply after a signal" : "reply",
+                        [&] { return result.has_value(); });
   return std::move(*result);
 }
 
@@ -129,7 +132,8 @@ void FuseConnection::end_request(uint64_t request_id, int error_number) {
 
 void FuseConnection::run_on_worker(Task task) {
   SeededRandom& random = scheduler_.get_random();
-  runtime_->start_timer(random.draw_duration(1us, random.draw_chance(95) ? 10us : 300us),
+  const Duration max_stall = uses_ring ? 5000us : 300us;
+  runtime_->start_timer(random.draw_duration(1us, random.draw_chance(95) ? 10us : max_stall),
                         std::move(task));
 }
 

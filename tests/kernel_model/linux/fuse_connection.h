@@ -58,6 +58,10 @@ namespace epochfs::kernel_model {
 
 // The queues between the kernel and the daemon (fs/fuse/dev.c). The daemon has several workers, so
 // a request or a reply can overtake an earlier one by some microseconds.
+//
+// Over io_uring (fs/fuse/dev_uring.c) each CPU has a queue, whose worker can stall for
+// milliseconds. No signal withdraws a request, and one that precedes its delivery sends no
+// INTERRUPT.
 class FuseConnection {
  public:
   explicit FuseConnection(Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -84,6 +88,7 @@ class FuseConnection {
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
   [[nodiscard]] std::string describe_requests() const;
 
+  bool uses_ring = false;
   uint64_t recovery_count = 0;  // The runs of `epochfs recover`.
 
  private:

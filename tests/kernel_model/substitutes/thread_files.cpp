@@ -47,7 +47,7 @@ std::optional<std::string> make_thread_file(const Thread& thread, std::string_vi
     return fmt::format("flags: 0{:o}\n", thread.descriptor_flags);
   }
   if (name == "status") {
-    return fmt::format("State: {}\nTgid: {}\nUid: {}\nSigPnd: {:x}\nCapEff: {:x}\n",
+    return fmt::format("State: {}\nTgid: {}\nUid: {}\nSigPnd: {:x}\nSigBlk: 0\nCapEff: {:x}\n",
                        get_state(thread), thread.id, thread.user_id,
                        thread.signal == Signal::kFatal ? 1U << (SIGKILL - 1) : 0,
                        thread.user_id == 0 ? UINT32_MAX : 0);
