@@ -1,6 +1,6 @@
 # Bug 24: a shrink and a growth zero cached data
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by a reviewer (a model) who read the code and the journal.
 
@@ -65,28 +65,30 @@ One of 3,000 seeds of the resize workload gave that `EIO`. Seed 6000007482 gives
 
 ## Four traced seeds
 
-At 8f69444d, four seeds of `simulate_mounts` gave `EIO` to a load. Each cause now has an expected failure.
+At 8f69444d, four seeds of `simulate_mounts` gave `EIO` to a load. Each cause has a directed test.
 
 | Seeds | Cause | Test |
 |---|---|---|
 | 7200013102, 7200016524, 7200016540 | An update applied a size within a page, and its truncation slept on the fill of that page. The fill's lease was queued behind the next writer, so the update was answered after `kShrinkTimeout`. The file then grew before the lease arrived. | `RemoteChange.ALoadOfTheLastPageSucceedsBesideAShrinkAndAnExtension` |
 | 7200017211 | The kernel had a larger size than the file, and ignored each refresh during an extending cached write that slept on the fill. The load was beyond the end, so `SIGBUS` was right; a `read` would get a false `EIO`. | `PageCacheRace.AReadBeyondAShrunkEndSucceedsBesideAnExtendingWrite` |
 
-## Designs
+## The last page
 
-Neither cause is proven to be a limit of FUSE, and neither design is implemented.
+`fill_beyond_shrink` now answers the fill of the partial page too. It reads the last block without a lease, which the shard permits only while the file has the change time of
+the update's status. The page is dropped before the writer's call returns. The read happens only if such a fill arrives, so other shrinks cost nothing.
+The first test above was an expected failure, and passes.
 
-**The last page.** `fill_beyond_shrink` answers every fill without a lease except that of the partial page.
+## The limit
 
-1. The snapshot for `committed_status_ids` also returns the bytes of that page, from the same state as the size.
-2. `fill_beyond_shrink` answers with them, and drops the page. `poll_shrink` already waits for that job before the writer proceeds.
-3. A store through a writable mapping could precede that drop, without a lease. So this covers only files without an `O_RDWR` descriptor. For the others,
-   the participant must grant the fill's lease before the next extension, including one by the current holder.
+**The last page of a file with an `O_RDWR` descriptor.** A valid page accepts a store without a request (`fuse_page_mkwrite` sends none), and the writer has the lease that this store
+needs. So the fill must wait. If the file grows first, `truncate_inode_partial_folio` zeroes the new data after any successful reply, so only an error is right. An update
+applies such a size only if the file has had no page since it became mappable, and has no request. So the error needs the first load of the file to start during the update.
+Never applying that size would give each append after a remote truncation a wrong offset ([bug 397](bug-397-restricted-watcher-misses-size.md)).
 
 **The extending write.** Once the write sleeps on the fill, no reply is right. In Linux 6.12.124, `fuse_change_attributes_i` and `fuse_read_update_size` ignore a
 smaller size during `FUSE_I_SIZE_UNSTABLE`. A SETATTR needs the lock that the write holds, and `fuse_do_readpage` pads a short fill with zeros.
 
-But a daemon can prevent that state. The write's GETXATTR precedes `fuse_perform_write`, and confirms the kernel's size. The file can shrink afterwards only if the mount
+A daemon can make that state rarer, but cannot exclude it. The write's GETXATTR precedes `fuse_perform_write`, and confirms the kernel's size. The file can shrink afterwards only if the mount
 releases its lease during the call, as `record_announced_request` permits for a WRITE that waits for another lease. The announcement would have to acquire every lease of the
 write, and the recall would have to wait for `pass_inode_lock`. A write that sleeps on its buffer would then block other mounts until its session expires.
-The error would remain only after that expiry.
+The error would remain after that expiry, as it does for any lease, so this was not built.

@@ -1,6 +1,6 @@
 # Bug 1090: a waiting truncation keeps stale mapped pages after the expiry
 
-Status: open.
+Status: fixed.
 
 Found by trying other waiting calls in the script of [bug 880](bug-880-waiting-rename-keeps-stale-mapping.md).
 
@@ -30,20 +30,27 @@ during an outage of the whole network, which the session survives. So a fix by a
 
 Invalidating around the dirty pages was rejected: the daemon does not know them, and each would block a thread in `fuse_launder_folio`.
 
-## Design
+## Fix
 
-This is no limit of FUSE. The file must have no dirty page from `fuse_set_nowrite` until the reply. The steps follow the source of Linux 6.12.124, and are not implemented.
+The file must have no dirty page from `fuse_set_nowrite` until the reply. In Linux 6.12.124, `do_truncate` requests the file's capabilities before it takes
+the inode's lock. If they exist, `notify_change` requests them again under that lock.
 
-1. If the file is reserved and has pages, answer the truncation's GETXATTR for the capabilities with a size. That request precedes the inode's lock,
-   so holding fills there could deadlock with a write that faults on its buffer.
-2. `setattr_prepare` then sends a REMOVEXATTR, under that lock and before `fuse_set_nowrite`. Answer it after `exclude_pages`.
-3. Hold the fills until the SETATTR is answered or `pass_inode_lock` returns. A fill on which a refresh sleeps must still be admitted, so a store to its pages
-   remains a case to solve.
+1. If the file is mappable and its truncation may wait, the daemon answers the first GETXATTR with a size.
+2. It answers the second one correctly, after `exclude_pages`. So no REMOVEXATTR follows.
+3. Fills wait until the SETATTR is answered, unless a refresh sleeps on them.
 
-Each truncation of a file with an `O_RDWR` descriptor would cost a write-back and two more requests. A cached write sends the same GETXATTR,
-so each would need a read of its system call, which `is_ready_for_write` now avoids. That cost is not measured.
+The first version held the fills until `pass_inode_lock` returned. It deadlocked in 6 of 1,500 resize seeds. Now a fill waits only until the thread
+sleeps and its requests have arrived.
+
+A truncation can miss these steps: one of io_uring or a 32-bit program, or one that waits for space or for the lease on an ancestor. The second failed attempt covers it,
+so it gives `EIO` if it blocks the invalidation after the lapse of the lease. No page stays.
+
+## Cost
+
+A cached write sends the same GETXATTR, so the daemon reads the number of the system call. `may_truncation_wait` avoids that for an unshared file of up to 16 MiB whose
+blocks are in memory. A truncation of any other file with an `O_RDWR` descriptor costs one more request and the file's cached pages.
 
 ## Tests
 
-`tests/reproducers/faults/waiting_rename_keeps_stale_mapping.py --sync-always --truncate` and `WaitingTruncation.KeepsNoStalePageAfterTheExpiry` are
-expected failures. A fix must also pass `WaitingTruncation.SucceedsAfterAnOutageOfAllServers`.
+`tests/reproducers/faults/waiting_rename_keeps_stale_mapping.py --sync-always --truncate` and `WaitingTruncation.KeepsNoStalePageAfterTheExpiry` were
+expected failures. `SucceedsAfterAnOutageOfAllServers` still passes, and `KeepsNoStalePageIfItsCallIsUnknown` covers the error.

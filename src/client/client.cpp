@@ -87,6 +87,30 @@ class SessionClient final : public Client {
     }
   }
 
+  void read_committed_block(InodeId inode_id, const proto::Status& status,
+                            const std::function<void(const std::string*)>& on_data) override {
+    if (Session* session = sessions_.get_session()) {
+      session->block_reader.read_committed_block(inode_id, status, on_data);
+    }
+  }
+
+  bool may_truncation_wait(InodeId inode_id) override {
+    constexpr uint64_t kMaxCheckedBlockCount = 256;
+    Session* session = sessions_.get_session();
+    const Inode* inode = session != nullptr ? session->cache.find_inode(inode_id) : nullptr;
+    if (inode == nullptr) {
+      return true;
+    }
+    const uint64_t block_count = get_block_count(inode->status.size_bytes());
+    return session->cache.get_mode({inode_id, kStatusPosition}) <
+               (session->pipeline.has_edges() ? proto::LEASE_MODE_EDGE_BACKED
+                                              : proto::LEASE_MODE_EXCLUSIVE) ||
+           session->context.options.saves_each_mutation || has_watchers(inode_id) ||
+           session->pipeline.has_unbacked_mutations() || session->lease.is_renewal_overdue() ||
+           inode->status.reserved_bytes() != 0 || block_count > kMaxCheckedBlockCount ||
+           !session->blocks.has_blocks(*inode, {0, block_count});
+  }
+
   void stop_watch(InodeId inode_id) override {
     if (Session* session = sessions_.get_session()) {
       session->acquirer.get_watches().stop_watch(inode_id);

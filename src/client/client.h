@@ -146,6 +146,12 @@ class Client {
   // task, unless the session ends. It gets null if the file is leased then, or is out of the
   // credential's reach.
   virtual void read_committed_status(InodeId inode_id, const StatusCallback& on_status) = 0;
+  // The same for the last block of the file, as of a `status` from read_committed_status. `on_data`
+  // gets null if the file has changed since, or if the credential may not read it.
+  virtual void read_committed_block(InodeId inode_id, const proto::Status& status,
+                                    const std::function<void(const std::string*)>& on_data) = 0;
+  // Whether a truncation of a file with reserved pages may have to wait for its data or its save.
+  [[nodiscard]] virtual bool may_truncation_wait(InodeId inode_id) = 0;
   // See UpperCache::list_watched_inodes.
   virtual void stop_watch(InodeId inode_id) = 0;
   // Whether another client may watch an object that the current attempt has changed.

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <chrono>
@@ -74,14 +73,14 @@ TEST_P(RemoteChange, ALoadOfTheLastPageSucceedsBesideAShrinkAndAnExtension) {
   ASSERT_OK(remote_.create_file("/d/file", "aaa"));
   start_thread([&] { file_ = open_file(machine_, "d/file", O_RDONLY).value(); });
   join_thread();
-  std::errc code{};
   start_thread([&] {
     const PagePointer locked_page = grab_page(file_.get_inode(), 0);
     machine_.scheduler.wait_until("shrink",
                                   [&] { return file_.get_inode().get_size_bytes() == 1; });
     locked_page->is_locked = false;  // read_page locks it again before another thread runs.
     const Result<PagePointer> page = read_page(file_.handle, 0);
-    code = page ? std::errc{} : page.error().code;
+    ASSERT_OK(page);
+    EXPECT_EQ((*page)->data.substr(0, 3), std::string("a\0\0", 3));
   });
   const InodeId file_id = file_.get_inode().id;
   remote_.get_process().start_timer(1ms, [&] {
@@ -91,7 +90,28 @@ TEST_P(RemoteChange, ALoadOfTheLastPageSucceedsBesideAShrinkAndAnExtension) {
   });
   ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 1}));
   join_thread();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(code, std::errc::io_error) << "bug 24", "bug 24");
+}
+
+// do_truncate takes the lock of the inode between its GETXATTR and its SETATTR. See bug 420.
+TEST_P(RemoteChange, AnIoUringWorkerTruncatesToARecentSizeBesideAppends) {
+  ASSERT_OK(remote_.create_file("/d/file", "a"));
+  start_thread([&] { file_ = open_file(machine_, "d/file", O_WRONLY).value(); });
+  join_thread();
+  bool are_appends_complete = false;
+  machine_.scheduler.start_thread("lock holder", [&] {
+    const Semaphore::Guard lock(machine_.scheduler, file_.get_inode().lock, true);
+    machine_.scheduler.wait_until("appends", [&] { return are_appends_complete; });
+  });
+  cluster_.run_for(100ms);
+  start_thread([&] { ASSERT_OK(truncate_file(file_, 2)); }).system_call = "426 0 0 0 0 0 0 0 0";
+  cluster_.run_for(100ms);
+  for (const uint64_t offset : {1, 2}) {
+    EXPECT_TRUE(remote_.write_file("/d/file", offset, "b"));
+  }
+  are_appends_complete = true;
+  machine_.scheduler.wake_threads();
+  join_thread();
+  EXPECT_EQ(remote_.read_file("/d/file").value(), "ab");
 }
 
 // d_invalidate unhashes a dentry whose revalidation fails, and detaches the mounts beneath it.

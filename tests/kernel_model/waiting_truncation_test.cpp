@@ -3,7 +3,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+#include <sys/syscall.h>
 
 #include <chrono>
 #include <cstdint>
@@ -67,7 +67,13 @@ class WaitingTruncation : public testing::TestWithParam<int> {
   }
 
   // The SETATTR waits for the data of the new last page.
-  Result<void> truncate_in_uncached_block() { return truncate_file(file_, kFileBytes - 1); }
+  Result<void> truncate_in_uncached_block(int call_number = SYS_ftruncate) {
+    mount_.get_machine().scheduler.get_current_thread().system_call =
+        fmt::format("{} 0 0 0 0 0", call_number);
+    return truncate_file(file_, kFileBytes - 1);
+  }
+
+  void expect_no_stale_page_after_expiry(int call_number);
 
   void run_past_session_timeout() {
     cluster_.run_for(2 * get_session_timeout(cluster_.get_options().lease_duration));
@@ -82,10 +88,10 @@ class WaitingTruncation : public testing::TestWithParam<int> {
   uint64_t thread_count_ = 0;
 };
 
-// An expected failure: the invalidation sleeps on page 0, and does not reach page 1.
-TEST_P(WaitingTruncation, KeepsNoStalePageAfterTheExpiry) {
+// The invalidation must not sleep on page 0, because it would not reach page 1.
+void WaitingTruncation::expect_no_stale_page_after_expiry(int call_number) {
   cluster_.isolate_host(mount_.get_client().get_address());
-  start_thread([&] { std::ignore = truncate_in_uncached_block(); });
+  start_thread([&] { std::ignore = truncate_in_uncached_block(call_number); });
   run_past_session_timeout();
   ASSERT_OK(remote_.write_file("/d/file", kPageBytes, "c"));
   bool is_load_stale = false;
@@ -96,7 +102,15 @@ TEST_P(WaitingTruncation, KeepsNoStalePageAfterTheExpiry) {
   cluster_.run_for(1s);
   cluster_.heal_all_cuts();
   join_threads();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_load_stale), "is_load_stale");
+  EXPECT_FALSE(is_load_stale);
+}
+
+TEST_P(WaitingTruncation, KeepsNoStalePageAfterTheExpiry) {
+  expect_no_stale_page_after_expiry(SYS_ftruncate);
+}
+
+TEST_P(WaitingTruncation, KeepsNoStalePageIfItsCallIsUnknown) {
+  expect_no_stale_page_after_expiry(SYS_io_uring_enter);
 }
 
 // The mount receives no message, as above. But no shard has a leader, so the session survives.

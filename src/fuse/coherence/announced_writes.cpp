@@ -23,13 +23,13 @@ namespace epochfs::fuse {
 
 Result<bool> WriteCoherence::announce_write(Request& request, client::Operation& operation,
                                             InodeId inode_id) {
+  request.precedes_truncation |= announced_truncations_.erase({inode_id, request.thread_id}) != 0;
   const KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode == nullptr || inode->open_count == 0) {
     return true;
   }
-  if (const auto writer = failed_writer_ids_.find(inode_id);
-      writer != failed_writer_ids_.end() && writer->second == request.thread_id) {
-    failed_writer_ids_.erase(writer);
+  if (request.precedes_truncation) {
+    return exclude_truncated_pages(request, inode_id).map([] { return true; });
   }
   // notify_change repeats the GETXATTR before it sends the REMOVEXATTR.
   if (const auto state = append_states_.find(inode_id);
@@ -51,16 +51,7 @@ Result<bool> WriteCoherence::admit_announcement(Request& request, client::Operat
   }
   RETURN_IF_ERROR(classify_announcement(request, inode_id));
   if (request.data_change == DataChange::kNone) {
-    // Each truncation can sleep on a fill and restart the drain, so a series would exhaust its
-    // restarts. This request precedes the truncation's lock, and delays no write-back.
-    if (inode->mappable_count != 0 &&
-        std::ranges::any_of(recalls_.get_drains(), [&](const Drain& drain) {
-          return drain.restart_count > 1 && drain.contains_inode(inode_id);
-        })) {
-      PROBE("fuse.truncation_follows_drain");
-      return recalls_.wait_for_drain(request);
-    }
-    return true;
+    return follow_restarted_drain(request, inode_id).map([] { return true; });
   }
   if (inode->mappable_count != 0) {
     return prepare_announced_write(request, operation, inode_id);
@@ -248,7 +239,6 @@ std::errc WriteCoherence::take_refusal(InodeId inode_id, pid_t thread_id) {
 void WriteCoherence::record_announcement(const Request& request, InodeId inode_id,
                                          uint64_t size_bytes, bool is_misplaced) {
   const KernelInode& inode = *inodes_.find_inode(inode_id);
-  announced_sizes_[inode_id] = inode.reported.size_bytes;
   if (inode.mappable_count == 0) {
     return;
   }

@@ -18,13 +18,21 @@ struct AttributeReply {
   std::optional<uint64_t> kernel_size_bytes;  // Replaces the size of `inode`.
 };
 
+// The committed state of a file that another client has shrunk.
+struct ShrunkFile {
+  proto::Object object;
+  bool has_block_request = false;  // See read_last_page.
+  bool has_block_reply = false;
+  std::optional<std::string> last_page;
+};
+
 // The updates of the kernel's copy of one inode's attributes, during one activity.
 struct Refresh {
   std::vector<RequestPointer> waiters;
   bool is_running = false;
   bool is_answered = false;  // The refresh then waits for no lease.
   uint32_t call_count = 0;   // The refreshes whose system call may not have returned.
-  std::shared_ptr<proto::Object> shrunk_file;  // Answers the refresh; see start_shrink.
+  std::shared_ptr<ShrunkFile> shrunk_file;  // Answers the refresh; see start_shrink.
   bool is_raising_size = false;
   bool has_raised_size = false;  // The last refresh began with raise_size.
 };
@@ -90,7 +98,7 @@ class AttributeCoherence : CoherenceContext {
 
   // shrinks.cpp
   void start_shrink(InodeId inode_id, const proto::Status& status, const Task& on_done);
-  Result<bool> fill_beyond_shrink(Request& fill);
+  Result<std::optional<std::string>> fill_beyond_shrink(Request& fill);
 
  private:
   // attributes.cpp
@@ -112,7 +120,9 @@ class AttributeCoherence : CoherenceContext {
                       const KernelAttributes& expected, std::optional<KernelAttributes> attributes);
 
   // shrinks.cpp
-  void poll_shrink(const std::shared_ptr<proto::Object>& file, TimePoint stall_time,
+  Result<std::optional<std::string>> read_last_page(Request& fill,
+                                                    const std::shared_ptr<ShrunkFile>& file);
+  void poll_shrink(const std::shared_ptr<ShrunkFile>& file, TimePoint stall_time,
                    TimePoint deadline, const Task& on_done);
   std::optional<AttributeReply> make_shrink_reply(const Request& request,
                                                   client::Operation& operation, InodeId inode_id);

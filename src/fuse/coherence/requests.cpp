@@ -30,7 +30,7 @@ void RequestTracker::start_request(Request& request) {
   if (request.kind == RequestKind::kWriteBack) {
     writes_.find_punched_parts(request);
   } else if (request.is_truncation) {
-    writes_.record_announced_size(request);
+    writes_.start_truncation(request);
   }
 }
 

@@ -48,9 +48,6 @@ class WriteCoherence : CoherenceContext {
   void expire_outdated_sizes(InodeId inode_id);
   void record_write_result(const Request& request, std::errc code);
   void forget_fills(InodeId inode_id) { recent_fills_.erase(inode_id); }
-  void set_announced_size(InodeId inode_id, uint64_t size_bytes) {
-    announced_sizes_[inode_id] = size_bytes;
-  }
   [[nodiscard]] bool has_erased_page(InodeId inode_id) const {
     return erased_pages_.contains(inode_id);
   }
@@ -80,14 +77,17 @@ class WriteCoherence : CoherenceContext {
   Result<void> follow_killed_write(Request& fill);
 
   // truncations.cpp
-  // Returns the size for set_attributes, if a SETATTR with a file handle requests `size_bytes`.
-  Result<uint64_t> resolve_truncation_size(Request& request, client::Operation& operation,
-                                           uint64_t size_bytes);
+  // Precedes announce_write. If it returns true, the reply must claim that the capabilities exist.
+  Result<bool> announce_truncation(Request& request, InodeId inode_id);
+  void start_truncation(Request& request);
+  Result<void> follow_truncation(Request& fill);
+  // Precedes prepare_setattr, if a SETATTR with a file handle requests `size_bytes`.
+  Result<void> refuse_write_rollback(Request& request, client::Operation& operation,
+                                     uint64_t size_bytes);
   // Must succeed before set_attributes in the same attempt, and again before a later reply.
   Result<void> prepare_setattr(Request& request, client::Operation& operation, InodeId inode_id,
                                std::optional<uint64_t> size_bytes);
   void record_failed_truncation(const Request& request);
-  void record_announced_size(Request& truncation);
   Result<void> prepare_last_fill(client::Operation& operation, InodeId inode_id,
                                  uint64_t size_bytes);
 
@@ -115,6 +115,12 @@ class WriteCoherence : CoherenceContext {
     ByteRange range;             // Contains all of them.
     pid_t thread_id = 0;         // 0 for several.
     bool precede_write = false;  // That thread has announced a write since.
+  };
+
+  // A truncation that has dropped the pages of its file, and has yet to send its SETATTR.
+  struct FillExclusion {
+    pid_t thread_id = 0;
+    uint64_t sequence = 0;  // Of its second GETXATTR.
   };
 
   // opens.cpp
@@ -158,6 +164,8 @@ class WriteCoherence : CoherenceContext {
   uint64_t find_exposed_end_offset(const Request& write, const ByteRange& range);
 
   // truncations.cpp
+  Result<void> exclude_truncated_pages(Request& request, InodeId inode_id);
+  Result<void> follow_restarted_drain(Request& request, InodeId inode_id);
   Result<void> prepare_truncation(Request& request, client::Operation& operation,
                                   KernelInode& inode, uint64_t size_bytes);
   Result<void> raise_outdated_size(Request& request, client::Operation& operation, InodeId inode_id,
@@ -176,10 +184,9 @@ class WriteCoherence : CoherenceContext {
   std::pair<InodeId, uint64_t> unreserved_write_;
   std::vector<ByteRange> written_back_ranges_;  // Of that file, during that write.
   absl::flat_hash_map<InodeId, AppendState> append_states_;
-  // The size of each open file at its last announcement, write or truncation.
-  absl::flat_hash_map<InodeId, uint64_t> announced_sizes_;
-  // The thread of each file's last direct WRITE, if that failed and it has announced no call since.
-  absl::flat_hash_map<InodeId, pid_t> failed_writer_ids_;
+  // The files and threads whose GETXATTR will be repeated; see announce_truncation.
+  absl::btree_set<std::pair<InodeId, pid_t>> announced_truncations_;
+  absl::flat_hash_map<InodeId, FillExclusion> fill_exclusions_;
   std::multimap<InodeId, ByteRange> unzeroed_ranges_;  // See fill_during_punch.
   // The latest fills of each mappable file, newest first.
   absl::flat_hash_map<InodeId, std::vector<ByteRange>> filled_ranges_;

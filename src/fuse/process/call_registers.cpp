@@ -1,7 +1,9 @@
 #include "fuse/process/call_registers.h"
 
 #include <fmt/core.h>
+#include <sys/syscall.h>
 
+#include <algorithm>
 #include <iomanip>
 #include <sstream>
 
@@ -33,6 +35,15 @@ std::optional<CallRegisters> parse_call_registers(std::string_view text) {
     return CallRegisters{.number = -1, .is_worker = true};
   }
   return call;
+}
+
+bool is_truncating_call(const CallRegisters& call) {
+  constexpr auto kNumbers = std::to_array<int>({
+#ifdef SYS_open
+      SYS_creat, SYS_open,
+#endif
+      SYS_ftruncate, SYS_openat, SYS_openat2, SYS_truncate});
+  return std::ranges::count(kNumbers, call.number) != 0;
 }
 
 std::optional<uint64_t> read_descriptor_field(pid_t thread_id, uint64_t descriptor,

@@ -29,6 +29,8 @@ inline constexpr std::string_view kRunningCallText = "running";
 [[nodiscard]] std::string read_call_text(pid_t thread_id);
 // Parses the format of /proc/PID/syscall. Returns nothing if `text` has no call number.
 [[nodiscard]] std::optional<CallRegisters> parse_call_registers(std::string_view text);
+// Whether the call is truncate, ftruncate or an open.
+[[nodiscard]] bool is_truncating_call(const CallRegisters& call);
 // Returns a field of /proc/PID/fdinfo, such as "flags:".
 [[nodiscard]] std::optional<uint64_t> read_descriptor_field(pid_t thread_id, uint64_t descriptor,
                                                             std::string_view name);

@@ -73,16 +73,11 @@ constexpr auto kAsynchronousNumbers = std::to_array<int>({SYS_io_submit, SYS_io_
 // The first argument of each is the descriptor that it writes.
 constexpr auto kWriteNumbers =
     std::to_array<int>({SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2});
-// Besides writes and chown, these request the capabilities of a file.
-constexpr auto kCapabilityQueryNumbers = std::to_array<int>({
-#ifdef SYS_open
-    SYS_creat, SYS_open,
-#endif
-    SYS_fgetxattr, SYS_ftruncate, SYS_getxattr, SYS_lgetxattr, SYS_openat, SYS_openat2,
-    SYS_truncate});
+constexpr auto kGetxattrNumbers = std::to_array<int>({SYS_fgetxattr, SYS_getxattr, SYS_lgetxattr});
 
 DataChange classify_data_change(const SystemCall& call, const CallRegisters& registers) {
-  if (call.is_chown || std::ranges::count(kCapabilityQueryNumbers, registers.number) != 0) {
+  if (call.is_chown || is_truncating_call(registers) ||
+      std::ranges::count(kGetxattrNumbers, registers.number) != 0) {
     return DataChange::kNone;
   }
   if (registers.number == SYS_fallocate ||

@@ -204,6 +204,20 @@ class ShardParticipant final : public Participant {
         }));
   }
 
+  [[nodiscard]] bool may_read_blocks(SessionId session_id, const proto::ReadBlocksRequest& request,
+                                     InodeId inode_id, const PathCheck* paths) {
+    const auto is_leased = [&](uint64_t position) {
+      return is_readable(tables_.leases.get_mode(session_id, {inode_id, position}));
+    };
+    if (request.committed_change_time_ns() == 0) {
+      return is_leased(kStatusPosition);
+    }
+    proto::Object record;
+    return (paths == nullptr || (is_leased(kAccessPosition) && paths->is_unchanged(inode_id))) &&
+           tables_.objects.read_inode(inode_id, record) &&
+           record.status().change_time_ns() == request.committed_change_time_ns();
+  }
+
   // `paths` is null for a credential that may act as root.
   [[nodiscard]] proto::PeerReply read_blocks(const proto::RelayedRequest& relayed,
                                              const PathCheck* paths) {
@@ -217,7 +231,7 @@ class ShardParticipant final : public Participant {
     int denied_count = 0;
     for (const proto::BlockRange& range : request.ranges()) {
       const int first_index = blocks.blocks_size();
-      if (!is_readable(tables_.leases.get_mode(session_id, {range.inode_id(), kStatusPosition}))) {
+      if (!may_read_blocks(session_id, request, range.inode_id(), paths)) {
         blocks.add_unleased_inode_ids(range.inode_id());
       } else if (!tables_.objects.read_inode(range.inode_id(), record)) {
         continue;

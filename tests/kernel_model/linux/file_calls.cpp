@@ -62,6 +62,15 @@ Result<FuseReply> request_capabilities(Inode& inode) {
   return reply;
 }
 
+// cap_inode_killpriv.
+Result<FuseReply> remove_capabilities(Inode& inode) {
+  return inode.machine.connection.send_request(
+      fmt::format("REMOVEXATTR {:x}", inode.id),
+      [inode_id = inode.id](const auto& operations, fuse_req_t request) {
+        operations.removexattr(request, inode_id, "security.capability");
+      });
+}
+
 // file_remove_privs. Returns whether its GETXATTR was withdrawn.
 Result<bool> remove_privileges(const File& file, const std::string& registers) {
   Inode& inode = file.get_inode();
@@ -74,11 +83,7 @@ Result<bool> remove_privileges(const File& file, const std::string& registers) {
   }
   thread.system_call = previous_call;
   if (reply) {
-    RETURN_IF_ERROR(inode.machine.connection.send_request(
-        fmt::format("REMOVEXATTR {:x}", inode.id),
-        [inode_id = inode.id](const auto& operations, fuse_req_t request) {
-          operations.removexattr(request, inode_id, "security.capability");
-        }));
+    RETURN_IF_ERROR(remove_capabilities(inode));
   }
   if (calls_notify_change) {
     RETURN_IF_ERROR(set_attributes(inode, {}, /*field_mask=*/0, nullptr));
@@ -100,9 +105,12 @@ Result<File> open_existing_file(const DentryPointer& dentry, int flags) {
   ASSIGN_OR_RETURN(const fuse_file_info info, send_open(inode, flags));
   File file = finish_open(dentry, info, flags);
   if ((flags & O_TRUNC) != 0) {
-    std::ignore = request_capabilities(inode);  // do_truncate.
+    const bool has_capabilities = request_capabilities(inode).has_value();  // do_truncate.
     inode.machine.scheduler.allow_preemption();
     const Semaphore::Guard lock = lock_inode(inode);
+    if (has_capabilities && request_capabilities(inode)) {  // notify_change.
+      RETURN_IF_ERROR(remove_capabilities(inode));
+    }
     RETURN_IF_ERROR(set_attributes(
         inode, {}, FUSE_SET_ATTR_SIZE | FUSE_SET_ATTR_MTIME | FUSE_SET_ATTR_MTIME_NOW, nullptr));
   }
@@ -317,8 +325,11 @@ Result<uint64_t> seek_to_end(const File& file) {
 }
 
 Result<void> truncate_file(const File& file, uint64_t size_bytes) {
-  std::ignore = request_capabilities(file.get_inode());  // do_truncate.
+  const bool has_capabilities = request_capabilities(file.get_inode()).has_value();  // do_truncate.
   const Semaphore::Guard lock = lock_inode(file.get_inode());
+  if (has_capabilities && request_capabilities(file.get_inode())) {  // notify_change.
+    RETURN_IF_ERROR(remove_capabilities(file.get_inode()));
+  }
   struct stat values{};
   values.st_size = static_cast<off_t>(size_bytes);
   return set_attributes(file.get_inode(), values, FUSE_SET_ATTR_SIZE, file.handle.get());
