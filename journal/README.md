@@ -20,6 +20,7 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 - [File locks](file-locks.md)
 - [Reclaiming file locks after an expiry](lock-reclaim.md)
 - [Isolations shorter than the lease](session-timeout.md)
+- [Silent readers](idle-sessions.md)
 - [Office cuts and shared objects](office-cut.md)
 - [Edge backing on another session's object ends 2 s after its last change](idle-edge-backing.md)
 - [Timestamps](timestamps.md)

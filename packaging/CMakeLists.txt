@@ -14,6 +14,8 @@ foreach(type fuse.epochfs fuseblk.epochfs)
   install(PROGRAMS umount.epochfs DESTINATION sbin RENAME umount.${type})
 endforeach()
 install(PROGRAMS stop-mounts DESTINATION libexec/epochfs)
+install(PROGRAMS sleep-hook DESTINATION lib/systemd/system-sleep RENAME epochfs)
+install(PROGRAMS network-hook DESTINATION lib/NetworkManager/dispatcher.d/pre-down.d RENAME epochfs)
 install(FILES epochfs-edge.service epochfs-mounts.service epochfs-server.service
         DESTINATION lib/systemd/system)
 set(unit_link ${CMAKE_CURRENT_BINARY_DIR}/epochfs-mounts.service)

@@ -21,6 +21,7 @@ void add_credential_command(CLI::App& parent);
 void add_restore_command(CLI::App& parent);
 void add_edge_command(CLI::App& parent);
 void add_flush_command(CLI::App& parent);
+void add_suspend_commands(CLI::App& parent);
 void add_fsck_command(CLI::App& parent);
 void add_import_command(CLI::App& parent);
 void add_init_command(CLI::App& parent);

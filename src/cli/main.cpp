@@ -52,6 +52,7 @@ void add_commands(CLI::App& app) {
   add_status_command(app);
   add_stats_command(app);
   add_flush_command(app);
+  add_suspend_commands(app);
   add_warmup_command(app);
   add_recover_command(app);
   add_cluster_command(app);

@@ -159,6 +159,17 @@ class SessionClient final : public Client {
     return session != nullptr && session->locks.has_target(target);
   }
 
+  [[nodiscard]] Duration begin_cache_timeout() override {
+    Session* session = sessions_.get_session();
+    return session != nullptr ? session->lease.begin_cache_timeout() : Duration::zero();
+  }
+
+  void suspend_session(Duration max_duration, std::function<void(Result<void>)> on_done) override {
+    sessions_.suspend_session(max_duration, std::move(on_done));
+  }
+
+  void resume_session() override { sessions_.resume_session(); }
+
   [[nodiscard]] Duration get_remaining_lease_duration() const override {
     const Session* session = sessions_.get_session();
     return session != nullptr ? session->lease.get_remaining_duration() : Duration::zero();

@@ -57,6 +57,9 @@ struct ClientOptions {
   // Exclusive leases are downgraded after this long without a mutation, and those on objects that
   // the session created after ten times as long.
   Duration exclusive_idle_timeout = std::chrono::seconds(30);
+  // After this long without a call or an open file, and at least a quarter of the lease period, the
+  // session becomes idle (link/idle_state.h). Absent for never.
+  std::optional<Duration> session_idle_timeout;
 };
 
 // A cache above the client, such as the kernel's. No method may call the client before it returns.
@@ -110,7 +113,7 @@ class UpperCache {
 
 // The file system client. It opens a session at once, and a new one whenever a session ends. All
 // methods follow the threading rule of its Runtime. An attempt may call only the const methods,
-// add_reference, stop_watch and check_file_system.
+// add_reference, begin_cache_timeout, stop_watch and check_file_system.
 class Client {
  public:
   using OperationId = uint64_t;
@@ -175,8 +178,11 @@ class Client {
   // Whether this client has recently used locks on `target`.
   [[nodiscard]] virtual bool is_lock_target(const LockTarget& target) const = 0;
 
-  // How long an UpperCache may keep an answer that it receives now.
+  // How long the leases stay usable without a further renewal.
   [[nodiscard]] virtual Duration get_remaining_lease_duration() const = 0;
+  // Call it for each answer that an UpperCache keeps. Returns the limit on that time, which is at
+  // most the remaining lease duration.
+  [[nodiscard]] virtual Duration begin_cache_timeout() = 0;
   // Increases whenever epochs are discarded. Descriptors opened before that must fail with EIO.
   // Thread-safe.
   [[nodiscard]] virtual uint64_t get_discard_count() const = 0;
@@ -196,6 +202,12 @@ class Client {
   // root.
   virtual void check_file_system(std::function<void(Result<CheckReport>)> on_done) = 0;
 
+  // Flushes, then ends the session. Calls wait until resume_session, or for `max_duration`. Fails
+  // with EBUSY if that would lose a lock or a store to a mapping.
+  virtual void suspend_session(Duration max_duration,
+                               std::function<void(Result<void>)> on_done) = 0;
+  // Also fails an unfinished suspend_session.
+  virtual void resume_session() = 0;
   // Flushes, then ends the session, which frees its leases. Fails if epochs were discarded.
   virtual void shut_down(std::function<void(Result<void>)> on_done) = 0;
 };
@@ -209,7 +221,8 @@ struct ClientCallbacks {
   // program has reached one of them, or anything beneath it, may give access afterwards. Runs after
   // the invalidation of the UpperCache, and before the next session opens.
   std::function<void(const absl::btree_set<InodeId>&)> on_access_discarded;
-  // While this holds, the session stays on its home shard. By default each reference counts.
+  // While this holds, the session stays on its home shard and is not idle. By default each
+  // reference counts.
   std::function<bool()> has_open_files;
   // Runs the task later, once each unlock of the file that has completed for its program has
   // reached the client. close(2) does not wait for that. By default no unlock is under way.

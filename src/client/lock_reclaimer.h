@@ -36,6 +36,7 @@ class LockReclaimer {
 
   // Includes the suspended ones.
   [[nodiscard]] const absl::btree_set<uint64_t>& get_lost_handles() const { return lost_handles_; }
+  [[nodiscard]] bool has_suspended_locks() const { return !suspended_handles_.empty(); }
   [[nodiscard]] bool is_suspended(uint64_t file_handle) const {
     return suspended_handles_.contains(file_handle);
   }

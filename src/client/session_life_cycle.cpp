@@ -117,7 +117,73 @@ void SessionLifeCycle::shut_down(std::function<void(Result<void>)> on_done) {
   });
 }
 
+void SessionLifeCycle::suspend_session(Duration max_duration,
+                                       std::function<void(Result<void>)> on_done) {
+  finish_suspend(make_error(std::errc::operation_canceled, "another suspend has started"));
+  on_suspended_ = std::move(on_done);
+  resume_timer_.start_once(max_duration, [this] { resume_session(); });
+  flush_before_suspend();
+}
+
+void SessionLifeCycle::flush_before_suspend() {
+  operations_.run_operation([this, on_flushed = suspend_lifetime_.guard_callback(
+                                       [this] { close_for_suspend(); })](Operation& operation) {
+    if (const Result<void> result = operation.flush_mutations();
+        result || result.error().code != kWouldBlock) {
+      runtime_.post_task(on_flushed);
+    }
+  });
+}
+
+void SessionLifeCycle::close_for_suspend() {
+  Result<void> result = gate_.check_nothing_discarded();
+  if (result && session_ &&
+      (!session_->locks.list_held_locks().empty() || lock_reclaimer_.has_suspended_locks() ||
+       !session_->cache.get_page_reservations().empty())) {
+    result = make_error(std::errc::device_or_resource_busy,
+                        "session_id={} holds a file lock or writable pages",
+                        session_->context.session_id);
+  }
+  if (!result) {
+    finish_suspend(result);
+    resume_session();
+  } else if (!session_) {
+    finish_suspend({});
+  } else if (session_->pipeline.get_accepted_sequence() >
+             session_->pipeline.get_committed_sequence()) {
+    flush_before_suspend();
+  } else {
+    PROBE("client.session_suspended");
+    close_session("the client was suspended");
+  }
+}
+
+void SessionLifeCycle::finish_suspend(const Result<void>& result) {
+  suspend_lifetime_.cancel_callbacks();
+  if (on_suspended_) {
+    std::exchange(on_suspended_, nullptr)(result);
+  }
+}
+
+void SessionLifeCycle::resume_session() {
+  resume_timer_.cancel();
+  finish_suspend(
+      make_error(std::errc::operation_canceled, "the client resumed before its session had ended"));
+  if (std::exchange(is_open_postponed_, false) && !gate_.is_shutting_down && !history_loss_) {
+    open_session();
+  }
+}
+
+bool SessionLifeCycle::is_unused() const {
+  return operations_.get_waiting_count() == 0 &&
+         (callbacks_.has_open_files ? !callbacks_.has_open_files() : references_.empty());
+}
+
 void SessionLifeCycle::open_session() {
+  if (resume_timer_.is_pending()) {
+    is_open_postponed_ = true;
+    return;
+  }
   opener_ = std::make_unique<SessionOpener>(
       runtime_, options_, cluster_map_,
       [this](OpenedSession opened) { start_session(std::move(opened)); },
@@ -155,6 +221,18 @@ void SessionLifeCycle::start_session(OpenedSession opened) {
   }
   session_ = std::make_unique<Session>(make_environment(), std::move(opened));
   session_start_time_ = runtime_.get_time();
+  session_->context.may_become_idle = [this] {
+    return options_.knows_open_files && is_unused() &&
+           session_->cache.get_page_reservations().empty() &&
+           session_->pipeline.get_accepted_sequence() ==
+               session_->pipeline.get_committed_sequence();
+  };
+  session_->context.invalidate_upper_cache = [this] {
+    if (callbacks_.upper_cache != nullptr) {
+      // kAllKeys would report the end of the session.
+      callbacks_.upper_cache->invalidate_ranges({{{kRootInodeId, 0}, kAllKeys.end}}, [] {});
+    }
+  };
   gate_.session = session_.get();
   may_reclaim_locks_ = has_format_version(cluster_map_, kLockReclaimFormatVersion);
   lock_reclaimer_.start_reclaim(*session_);
@@ -208,13 +286,8 @@ SessionEnvironment SessionLifeCycle::make_environment() {
 }
 
 HomeShardMover::Handlers SessionLifeCycle::make_mover_handlers() {
-  return {
-      .is_unused =
-          [this] {
-            return operations_.get_waiting_count() == 0 &&
-                   (callbacks_.has_open_files ? !callbacks_.has_open_files() : references_.empty());
-          },
-      .close_session = [this] { close_session("it moved to another home shard"); }};
+  return {.is_unused = [this] { return is_unused(); },
+          .close_session = [this] { close_session("it moved to another home shard"); }};
 }
 
 void SessionLifeCycle::close_session(std::string reason) {
@@ -326,6 +399,7 @@ void SessionLifeCycle::release_session(Sequence committed_sequence) {
   open_file_leaser_.reset();
   session_.reset();
   operations_.reset_states(/*repeats_mutations=*/!is_epoch_rejected_);
+  finish_suspend(gate_.check_nothing_discarded());
   if (gate_.is_shutting_down) {
     finish_shutdown();
     return;

@@ -44,6 +44,8 @@ class SessionLifeCycle {
   [[nodiscard]] LockReclaimer& get_lock_reclaimer() { return lock_reclaimer_; }
   [[nodiscard]] const LockReclaimer& get_lock_reclaimer() const { return lock_reclaimer_; }
 
+  void suspend_session(Duration max_duration, std::function<void(Result<void>)> on_done);
+  void resume_session();
   void shut_down(std::function<void(Result<void>)> on_done);
 
  private:
@@ -52,6 +54,10 @@ class SessionLifeCycle {
   void start_session(OpenedSession opened);
   [[nodiscard]] SessionEnvironment make_environment();
   [[nodiscard]] HomeShardMover::Handlers make_mover_handlers();
+  [[nodiscard]] bool is_unused() const;
+  void flush_before_suspend();
+  void close_for_suspend();
+  void finish_suspend(const Result<void>& result);
   void close_session(std::string reason);
   void send_close_request();
   void handle_inactive_session(const proto::SessionState& state);
@@ -96,6 +102,10 @@ class SessionLifeCycle {
   // The servers have supported that throughout the session, and none of its work was discarded.
   bool may_reclaim_locks_ = false;
   std::function<void(Result<void>)> on_shut_down_;
+  std::function<void(Result<void>)> on_suspended_;
+  Timer resume_timer_{runtime_};  // No session opens while it is pending.
+  bool is_open_postponed_ = false;
+  Lifetime suspend_lifetime_;
   Lifetime session_lifetime_;
   Lifetime lifetime_;
 };

@@ -9,6 +9,11 @@ namespace epochfs {
 
 constexpr Duration get_renewal_interval(Duration lease_duration) { return lease_duration / 8; }
 
+// An idle client's shared leases are revoked only after this long without a renewal.
+constexpr Duration get_idle_renewal_timeout(Duration lease_duration) {
+  return get_renewal_interval(lease_duration) * 3 / 2;
+}
+
 // While a client's lease is running out, it sends a renewal over a new connection this often.
 constexpr Duration get_renewal_probe_interval(Duration lease_duration) {
   return lease_duration / 32;

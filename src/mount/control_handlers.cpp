@@ -99,6 +99,31 @@ void handle_recover(fuse::FuseAdapter& adapter, const ControlRequest& request,
   on_reply(std::move(report));
 }
 
+void handle_suspend(fuse::FuseAdapter& adapter, const ControlRequest& request,
+                    ControlReplyCallback on_reply) {
+  // The clock counts a suspend, so this ends only one that has failed without a `resume`.
+  constexpr Duration kMaxSuspendDuration = std::chrono::seconds(30);
+
+  if (!request.is_from_root) {
+    on_reply(make_error(std::errc::operation_not_permitted, "only root may suspend a mount"));
+    return;
+  }
+  adapter.get_client().suspend_session(kMaxSuspendDuration,
+                                       [on_reply = std::move(on_reply)](Result<void> result) {
+                                         on_reply(result.map([] { return json::object(); }));
+                                       });
+}
+
+void handle_resume(fuse::FuseAdapter& adapter, const ControlRequest& request,
+                   const ControlReplyCallback& on_reply) {
+  if (!request.is_from_root) {
+    on_reply(make_error(std::errc::operation_not_permitted, "only root may resume a mount"));
+    return;
+  }
+  adapter.get_client().resume_session();
+  on_reply(json::object());
+}
+
 // The flush comes first, so that the check covers this mount's mutations. A failed flush is no
 // reason to leave the committed state unchecked.
 void handle_fsck(fuse::FuseAdapter& adapter, const ControlRequest& request,
@@ -215,7 +240,9 @@ ControlHandlers make_control_handlers(net::ThreadedRuntime& runtime, fuse::FuseA
       {"fsck", make_handler(handle_fsck)},
       {"metrics", handle_metrics},
       {"recover", make_handler(handle_recover)},
+      {"resume", make_handler(handle_resume)},
       {"status", make_handler(std::bind_front(handle_status, subdirectory_names))},
+      {"suspend", make_handler(handle_suspend)},
       {"warmup", make_handler(handle_warmup)},
   };
 }

@@ -80,6 +80,8 @@ Result<void> apply_option(const std::string& option, MountOptions& options) {
     RETURN_IF_ERROR(config::parse_duration(value));  // Accepted for the mount lines of 0.2.0.
   } else if (name == "busy_poll") {
     ASSIGN_OR_RETURN(options.busy_poll_duration, config::parse_duration(value));
+  } else if (name == "idle") {
+    ASSIGN_OR_RETURN(options.may_become_idle, parse_switch(value));
   } else if (name == "local_replies") {
     ASSIGN_OR_RETURN(options.has_local_replies, parse_switch(value));
   } else if (name == "workers") {
@@ -109,6 +111,8 @@ const char* const kMountOptionsHelp = R"(Mount options (-o):
   disk_cache=SIZE          Limit on the data cached in the state directory (default: 8GiB,
                            or a tenth of its file system if that is less)
   fold_time=DURATION       How long epochs wait to be folded (default: 5s)
+  idle=on|off              Whether an unused mount lets the servers revoke its read leases
+                           if it becomes unreachable (default: on)
   busy_poll=DURATION       How long a thread polls for the next request (default: 1ms,
                            or 0 with fewer than 4 CPUs)
   local_replies=on|off     Whether idle-priority threads wake callers on their own CPUs.

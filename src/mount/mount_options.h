@@ -32,6 +32,7 @@ struct MountOptions {
   uint64_t memory_limit_bytes = kGiB;
   std::optional<uint64_t> disk_cache_bytes;
   std::optional<Duration> fold_duration;
+  bool may_become_idle = true;  // See ClientOptions::session_idle_timeout.
   std::optional<Duration> busy_poll_duration;
   bool has_local_replies = true;  // See ReplyWriters.
   std::optional<uint32_t> worker_count;

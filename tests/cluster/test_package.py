@@ -1,5 +1,6 @@
 """The Debian package, unpacked outside the checkout and used as docs/deployment.md says."""
 
+import fcntl
 import gzip
 import os
 import shlex
@@ -234,3 +235,27 @@ def test_df_and_updatedb_omit_a_mount(prefix, shared_cluster, tmp_path, options)
     assert source == f"epochfs:{shared_cluster.get_address('server-0')}"
     assert local_listing == b""
     assert mount_type in pruned_types
+
+
+@needs_root
+def test_the_sleep_hook_ends_the_session_unless_it_holds_a_lock(prefix, start_cluster):
+    cluster = start_cluster(servers=3, lease="10min")
+    writer, laptop = cluster.mounts
+    (writer / "file").write_text("old")
+
+    def run_hook(phase):
+        command = [prefix / "lib/systemd/system-sleep/epochfs", phase, "suspend", laptop]
+        return subprocess.run(command, check=True, capture_output=True, text=True).stderr
+
+    with open(laptop / "file") as locked_file:
+        fcntl.flock(locked_file, fcntl.LOCK_SH)
+        assert "holds a file lock" in run_epochfs("suspend", laptop, check=False).stderr
+        fcntl.flock(locked_file, fcntl.LOCK_UN)
+    (laptop / "directory").mkdir()
+    assert run_hook("pre") == ""
+    cluster.partition("mount-1")
+    (writer / "file").write_text("new")
+    assert (writer / "directory").is_dir()
+    cluster.heal()
+    assert run_hook("post") == ""
+    assert (laptop / "file").read_text() == "new"

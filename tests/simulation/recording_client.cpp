@@ -68,8 +68,7 @@ CallOutcome RecordingClient::perform_call(client::Operation& operation, const Fi
     return_indexes_[{status.session_id, event.sequence}] = event.outcome.return_index;
     upper_cache_.drop_mutated_answers(call);
   } else {
-    upper_cache_.observe_call(status.session_id, event,
-                              client_.get_client().get_remaining_lease_duration());
+    upper_cache_.observe_call(status.session_id, event, client_.get_client().begin_cache_timeout());
   }
   record_event(status.session_id, status.saved_sequence, std::move(event));
   return outcome;
@@ -86,7 +85,7 @@ CallOutcome RecordingClient::replay_call(client::Operation& operation, const Fil
     TRACE_SIMULATION(spdlog::level::debug, world_, "{} returns from sequence={}",
                      client_.get_address(), mutation.sequence);
     upper_cache_.observe_call(mutation.session_id, {.call = call, .outcome = outcome},
-                              client_.get_client().get_remaining_lease_duration());
+                              client_.get_client().begin_cache_timeout());
   }
   return outcome;
 }

@@ -192,6 +192,9 @@ Scenario draw_scenario(uint64_t seed) {
     // The smallest count that tolerates as many lost disks as all the initial edges do.
     scenario.cluster.edge_replica_count = (scenario.cluster.edge_count - 1) | 1U;
   }
+  if (random.draw_chance(50)) {
+    scenario.client.session_idle_timeout = Duration::zero();
+  }
   return scenario;
 }
 

@@ -75,6 +75,7 @@ proto::Message SessionLease::make_renewal() const {
   }
   request.mutable_renew_session()->set_revocation_count(
       context_.link.get_revocations().get_count());
+  idle_.fill_renewal(context_.runtime.get_time(), *request.mutable_renew_session());
   return request;
 }
 
@@ -115,6 +116,28 @@ Duration SessionLease::get_remaining_duration() const {
   return std::max(get_deadline(), now) - now;
 }
 
+Duration SessionLease::begin_cache_timeout() {
+  const TimePoint now = context_.runtime.get_time();
+  return begin_use(now) ? std::min(get_deadline() - now, idle_.get_max_cache_timeout())
+                        : Duration::zero();
+}
+
+void SessionLease::start_idle_period() {
+  PROBE("client.session_idle");
+  idle_.start_idle_period();
+  renew_session();
+  // The kernel does not count its timeouts down during a suspend.
+  cache_expiry_timer_.start_once(
+      std::max(idle_.get_cache_expiry_time() - context_.runtime.get_time(), Duration::zero()),
+      [this] {
+        const Duration timeout = get_idle_renewal_timeout(lease_duration_);
+        if (!idle_.is_active() && !is_confirmed_after(context_.runtime.get_time() - timeout +
+                                                      (timeout / kMarginDivisor))) {
+          context_.invalidate_upper_cache();
+        }
+      });
+}
+
 TimePoint SessionLease::get_deadline() const {
   return is_invalidated_
              ? TimePoint::min()
@@ -126,7 +149,8 @@ void SessionLease::receive_reply(const proto::Message& reply, TimePoint request_
   overdue_timer_.cancel();
   is_overdue_ = false;
   if (reply.session_state().phase() == proto::SESSION_PHASE_ACTIVE) {
-    const bool was_valid = is_valid();
+    const bool was_usable = is_usable();
+    idle_.record_reply(reply.session_state(), context_.runtime.get_time());
     last_confirmed_time_ = request_time;
     if (reply.session_state().has_server_time_ns()) {
       context_.clock.record_sample(request_time, reply.session_state().server_time_ns());
@@ -134,11 +158,15 @@ void SessionLease::receive_reply(const proto::Message& reply, TimePoint request_
     context_.standing_credit_bytes = reply.session_state().standing_credit_bytes();
     context_.delta_secret = reply.session_state().delta_secret();
     const TimePoint next_time =
-        request_time + std::min(get_renewal_interval(lease_duration_), kMaxRenewalInterval);
+        request_time + std::min(get_renewal_interval(lease_duration_),
+                                idle_.is_activating() ? kOutcomePollInterval : kMaxRenewalInterval);
     timer_.start_once(std::max(next_time - context_.runtime.get_time(), Duration::zero()),
                       [this] { renew_session(); });
-    if (!was_valid) {
+    // Only a reply starts an idle period, so a session that is cut off stays active.
+    if (!was_usable) {
       context_.retry_operations();
+    } else if (idle_.has_timed_out(context_.runtime.get_time()) && context_.may_become_idle()) {
+      start_idle_period();
     }
     return;
   }

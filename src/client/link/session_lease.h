@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 
+#include "client/link/idle_state.h"
 #include "client/session_context.h"
 #include "runtime/timer.h"
 
@@ -21,6 +22,16 @@ class SessionLease {
   // Makes the lease invalid for good. Renewals continue, to learn the session's outcome.
   void invalidate_lease();
 
+  // Returns whether a call may be served now. If the session is idle, it becomes active later.
+  [[nodiscard]] bool begin_use(TimePoint now) {
+    if (idle_.record_use(now)) {
+      renew_session();
+    }
+    return idle_.is_active() && is_valid_at(now);
+  }
+  [[nodiscard]] bool is_usable() const { return idle_.is_active() && is_valid(); }
+  // See Client::begin_cache_timeout.
+  [[nodiscard]] Duration begin_cache_timeout();
   [[nodiscard]] Duration get_remaining_duration() const;
   [[nodiscard]] bool is_valid() const { return is_valid_at(context_.runtime.get_time()); }
   [[nodiscard]] bool is_valid_at(TimePoint time) const { return time < get_deadline(); }
@@ -37,6 +48,7 @@ class SessionLease {
   // Keeps the session from expiring if an isolation ends shortly before its timeout.
   void probe_coordinator();
   void mark_renewal_overdue();
+  void start_idle_period();
   void receive_reply(const proto::Message& reply, TimePoint request_time);
 
   SessionContext& context_;
@@ -54,6 +66,9 @@ class SessionLease {
   Timer timer_;
   Timer probe_timer_;
   Timer overdue_timer_{context_.runtime};
+  IdleState idle_{context_.options.session_idle_timeout, lease_duration_,
+                  context_.runtime.get_time()};
+  Timer cache_expiry_timer_{context_.runtime};
 };
 
 }  // namespace epochfs::client

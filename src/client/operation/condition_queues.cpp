@@ -3,7 +3,7 @@
 namespace epochfs::client {
 
 void ConditionQueues::wake_satisfied_waiters(const Session& session) {
-  if (session.lease.is_valid()) {
+  if (session.lease.is_usable()) {
     session_lease.wake_all_waiters();
   }
   // Destroying a queue wakes its waiters.

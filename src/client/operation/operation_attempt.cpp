@@ -241,7 +241,7 @@ Result<LeaseCheck> OperationAttempt::begin_read() {
   }
   const TimePoint now = session_->context.runtime.get_time();
   // A wait after the mutation would repeat it.
-  if (!has_mutated_ && !session_->lease.is_valid_at(now)) {
+  if (!has_mutated_ && !session_->lease.begin_use(now)) {
     return wait_in_queue(conditions_.session_lease);
   }
   return LeaseCheck(*session_, state_.lease_needs, now);

@@ -117,7 +117,7 @@ Result<const proto::Access*> OperationAttempt::get_access(InodeId inode_id) {
 std::optional<InodeView> OperationAttempt::peek_attributes(InodeId inode_id) {
   // After a discard, only a lookup knows whether the name may be answered.
   const bool is_serving =
-      session_ != nullptr && session_->lease.is_valid() && !gate_.discarded_changes;
+      session_ != nullptr && session_->lease.is_usable() && !gate_.discarded_changes;
   Inode* inode = is_serving ? session_->cache.find_inode(inode_id) : nullptr;
   if (inode == nullptr || !inode->has_access || !inode->has_status ||
       (inode->is_hot && inode->is_directory()) ||

@@ -26,7 +26,7 @@ Duration RecallSequencer::begin_lease_timeout() {
     lease_timer_.start_once(std::max(remaining, write_back_margin_) - write_back_margin_,
                             [this] { check_lease(); });
   }
-  return std::max(remaining, kTimeoutMargin) - kTimeoutMargin;
+  return std::max(client_->begin_cache_timeout(), kTimeoutMargin) - kTimeoutMargin;
 }
 
 bool RecallSequencer::is_lease_ending() const {

@@ -47,6 +47,7 @@ ActiveSession::ActiveSession(SessionContext& session, Outbox& outbox, RecallTrac
              [this](ShardId shard_id, uint64_t generation) {
                recalls_.record_release({shard_id, generation}, get_time());
                committer_.get_ancestor_check().record_release(shard_id, generation);
+               idle_revoker_.record_release({shard_id, generation});
                undelivered_notifications_.erase({shard_id, generation});
              }),
       lease_timer_(session.leader.get_runtime()) {
@@ -82,7 +83,13 @@ void ActiveSession::renew_lease(const proto::RenewSessionRequest& request,
         request.oldest_recall(), session_.get_committed_sequence(),
         (!has_committed && (is_client_uploading_ || !outbox_.is_empty())) ||
             relay_.is_awaiting_shard());
+    idle_revoker_.record_renewal(request);
+    for (const proto::ShardNotification& notification : session_.record.idle_recalls()) {
+      *undelivered_notifications_[{notification.shard_id(), notification.recall().generation()}]
+           .mutable_shard_notification() = notification;
+    }
     proto::Message reply = make_state_reply(session_.record.state());
+    reply.mutable_session_state()->set_is_idle(idle_revoker_.is_idle());
     reply.mutable_session_state()->set_standing_credit_bytes(
         session_.flow_control.credits.get_standing_credit_bytes());
     reply.mutable_session_state()->set_delta_secret(
@@ -122,6 +129,9 @@ void ActiveSession::forward_notification(const proto::ShardNotification& notific
     PROBE("coordinator.renewal_refused");
     spdlog::warn("session_id={} is no longer renewed: its recall on shard_id={} makes no progress",
                  session_.get_session_id(), notification.shard_id());
+  }
+  if (notification.has_recall() && outbox_.is_empty()) {
+    idle_revoker_.handle_recall(notification);
   }
   proto::Message message;
   *message.mutable_shard_notification() = notification;

@@ -7,6 +7,7 @@
 #include "runtime/timer.h"
 #include "server/coordinator/batch_committer.h"
 #include "server/coordinator/commit_queue.h"
+#include "server/coordinator/idle_revoker.h"
 #include "server/coordinator/recall_tracker.h"
 #include "server/coordinator/request_relay.h"
 #include "server/coordinator/session_context.h"
@@ -46,6 +47,7 @@ class ActiveSession {
   BatchCommitter committer_;
   CommitQueue commit_queue_;
   RequestRelay relay_;
+  IdleRevoker idle_revoker_{session_};
   Duration round_trip_{};             // As of the latest renewal.
   bool is_client_uploading_ = false;  // The same.
   bool has_committed_since_renewal_ = false;

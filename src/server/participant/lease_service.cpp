@@ -196,6 +196,10 @@ void LeaseService::revoke_leases(const proto::RevokeRequest& request) {
   if (limits == nullptr) {
     return;
   }
+  if (request.is_idle()) {
+    revoke_idle_leases(session_id, request.generation(), *limits);
+    return;
+  }
   // A grant to the expired session could block others until its recovery.
   scheduler_.remove_waiters(session_id);
   if (recalls_.is_stalled(session_id, request.generation())) {
@@ -245,6 +249,32 @@ void LeaseService::revoke_leases(const proto::RevokeRequest& request) {
   } else {
     scheduler_.handle_release(session_id,
                               recalls_.complete_recall(session_id, request.generation()));
+  }
+}
+
+// The release of a directory's access key starts a watch, so only the client can answer its recall.
+void LeaseService::revoke_idle_leases(SessionId session_id, uint64_t generation,
+                                      const LeaseLimits& limits) {
+  Key next_key = kAllKeys.begin;
+  const LeaseLimits step_limits = take_step_limits(tables_.leases, limits, next_key);
+  bool is_revocable = next_key == kAllKeys.end && !recalls_.is_voluntary(session_id, generation);
+  std::vector<LeaseRange> revoked;
+  std::vector<InodeId> directory_ids;
+  step_limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode) {
+    tables_.leases.visit_leases(session_id, range, [&](const KeyRange& run, LeaseMode held_mode) {
+      is_revocable = is_revocable && held_mode <= proto::LEASE_MODE_SHARED;
+      if (is_revocable) {
+        collect_directory_ids(tables_.objects, round_up_to_object(run.begin),
+                              round_up_to_object(run.end), directory_ids);
+        revoked.push_back({run, contains_access_key(run) ? proto::LEASE_MODE_REFERENCED
+                                                         : proto::LEASE_MODE_NONE});
+      }
+    });
+  });
+  if (is_revocable && directory_ids.empty()) {
+    PROBE("participant.idle_leases_revoked");
+    recalls_.mark_answered(session_id, generation);
+    releases_.start_release(session_id, generation, std::move(revoked));
   }
 }
 

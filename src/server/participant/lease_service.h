@@ -59,6 +59,7 @@ class LeaseService {
                        std::span<const LeaseRange> limits);
   void finish_release(SessionId session_id, uint64_t generation,
                       std::span<const LeaseRange> limits);
+  void revoke_idle_leases(SessionId session_id, uint64_t generation, const LeaseLimits& limits);
   void lower_directories_to_pins(SessionId session_id, const LeaseLimits& limits);
   [[nodiscard]] bool may_migrate_leases() const;
   // Migrates leases and erases those of ended sessions, in steps.
