@@ -54,6 +54,7 @@ void add_commands(CLI::App& app) {
   add_flush_command(app);
   add_suspend_commands(app);
   add_warmup_command(app);
+  add_snapshot_command(app);
   add_recover_command(app);
   add_cluster_command(app);
   add_init_command(app);

@@ -9,8 +9,10 @@
 #include "client/check/check_runner.h"
 #include "client/inspect/inspector.h"
 #include "client/link/cluster_status_query.h"
+#include "client/link/leader_requester.h"
 #include "client/operation/space_plan.h"
 #include "client/session_life_cycle.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::client {
 namespace {
@@ -24,6 +26,7 @@ class SessionClient final : public Client {
         sessions_(runtime, std::move(options), std::move(callbacks), std::move(disk_cache),
                   references_),
         checks_(runtime),
+        leaders_(runtime),
         inspector_(runtime, sessions_) {}
 
   OperationId run_operation(Attempt attempt) override {
@@ -201,6 +204,12 @@ class SessionClient final : public Client {
     checks_.start_check(sessions_.get_cluster_map(), std::move(on_done));
   }
 
+  void send_request(ShardId shard_id, const proto::Message& request,
+                    std::function<void(Result<proto::Message>)> on_reply) override {
+    leaders_.send_request(sessions_.get_cluster_map(), shard_id, request,
+                          lifetime_.guard_callback(std::move(on_reply)));
+  }
+
   void shut_down(std::function<void(Result<void>)> on_done) override {
     sessions_.shut_down(std::move(on_done));
   }
@@ -210,6 +219,7 @@ class SessionClient final : public Client {
   ReferenceTable references_;
   SessionLifeCycle sessions_;
   CheckRunner checks_;
+  LeaderRequester leaders_;
   Inspector inspector_;
   Lifetime lifetime_;
 };

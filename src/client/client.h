@@ -208,6 +208,11 @@ class Client {
                                std::function<void(Result<void>)> on_done) = 0;
   // Also fails an unfinished suspend_session.
   virtual void resume_session() = 0;
+  // Sends an idempotent request that belongs to no session to the leader of a shard, and repeats it
+  // until it is answered. A Failure arrives as an error. Fails before the first session.
+  virtual void send_request(ShardId shard_id, const proto::Message& request,
+                            std::function<void(Result<proto::Message>)> on_reply) = 0;
+
   // Flushes, then ends the session, which frees its leases. Fails if epochs were discarded.
   virtual void shut_down(std::function<void(Result<void>)> on_done) = 0;
 };

@@ -13,6 +13,7 @@
 #include "base/probe.h"
 #include "model/range_map.h"
 #include "mount/status_report.h"
+#include "mount/workspace_handlers.h"
 
 namespace epochfs::mount {
 namespace {
@@ -63,8 +64,9 @@ void handle_status(const std::vector<std::string>& subdirectory_names, fuse::Fus
     std::ranges::move(decode_path_argument(request), std::back_inserter(names));
   }
   adapter.get_client().inspect_activity(
-      names, [&adapter, names, status, includes_paths, root_index = subdirectory_names.size(),
-              on_reply = std::move(on_reply)](const client::Inspection& inspection) {
+      names,
+      [&adapter, request, names, status, includes_paths, root_index = subdirectory_names.size(),
+       on_reply = std::move(on_reply)](const client::Inspection& inspection) {
         json report = encode_status(status, inspection, names, includes_paths);
         report["kernel"] = {{"inode_count", adapter.get_coherence().get_inodes().get_inode_count()},
                             {"name_count", adapter.get_coherence().get_inodes().get_name_count()},
@@ -75,6 +77,7 @@ void handle_status(const std::vector<std::string>& subdirectory_names, fuse::Fus
         }
         report["may_have_symlink"] =
             !includes_paths || !(inspection.is_path_cached || inspection.path_holders);
+        report["jobs"] = encode_jobs(inspection.cluster, request);
         report["daemon_pid"] = getpid();
         report["probes"] = get_probe_counts();
         on_reply(std::move(report));
@@ -238,9 +241,11 @@ ControlHandlers make_control_handlers(net::ThreadedRuntime& runtime, fuse::FuseA
   return {
       {"flush", make_handler(handle_flush)},
       {"fsck", make_handler(handle_fsck)},
+      {"job", make_handler(std::bind_front(handle_job, subdirectory_names))},
       {"metrics", handle_metrics},
       {"recover", make_handler(handle_recover)},
       {"resume", make_handler(handle_resume)},
+      {"snapshot", make_handler(handle_snapshot)},
       {"status", make_handler(std::bind_front(handle_status, subdirectory_names))},
       {"suspend", make_handler(handle_suspend)},
       {"warmup", make_handler(handle_warmup)},

@@ -27,6 +27,15 @@ std::string format_size(const json& object, const char* key) {
   return config::format_size_bytes(get_number(object, key));
 }
 
+std::string describe_job(const json& job) {
+  return fmt::format("{} {}: {}", get_text(job, "command"), get_text(job, "path"),
+                     job.at("is_finished").get<bool>()
+                         ? fmt::format("{} entries that user {} may not delete are kept in {}",
+                                       get_number(job, "kept_count"), get_number(job, "user_id"),
+                                       get_text(job, "kept_path"))
+                         : fmt::format("{} paths so far", get_number(job, "object_count")));
+}
+
 std::string format_row(std::string_view label, std::string_view text) {
   return fmt::format("{:<10} {}\n", label, text);
 }
@@ -242,6 +251,9 @@ std::string format_status(const json& status) {
   text += format_holders(status);
   if (!status.at("includes_paths").get<bool>()) {
     text += format_row("Path", "only root and the credential's user see paths");
+  }
+  for (const json& job : status.value("jobs", json::array())) {
+    text += format_row("Job", describe_job(job));
   }
   text += format_cluster(status.at("cluster"));
   for (const json& server : status.value("awaited_servers", json::array())) {

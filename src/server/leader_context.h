@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "server/committed_batch.h"
 #include "server/participant_queue.h"
 #include "server/shard_context.h"
 
@@ -14,6 +15,7 @@ class LeaderContext : public ShardContext {
   // keeps proposals small. Runs no callback.
   virtual void allow_proposal_split(uint64_t upcoming_bytes) = 0;
   [[nodiscard]] virtual ParticipantQueue& get_participant_queue() = 0;
+  virtual void report_batch(const CommittedBatch& batch) = 0;
 };
 
 }  // namespace epochfs::server

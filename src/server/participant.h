@@ -13,6 +13,8 @@
 
 namespace epochfs::server {
 
+class SnapshotService;
+
 // A validation that proceeds in slices. Its result holds if, from its start on, none of the
 // session's leases on the shard is released.
 class PartValidation {
@@ -58,6 +60,7 @@ class Participant {
   // Frees the records with which another session could reclaim the locks of an ended one.
   virtual void end_lock_retention(SessionId session_id) = 0;
 
+  [[nodiscard]] virtual SnapshotService& get_snapshots() = 0;
   [[nodiscard]] virtual std::vector<proto::Blocker> list_blockers() const = 0;
   [[nodiscard]] virtual proto::PathReport report_path(const proto::PathQuery& query) const = 0;
 };

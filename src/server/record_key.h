@@ -22,6 +22,9 @@ void append_record_fields(std::string& output, std::initializer_list<uint64_t> f
 [[nodiscard]] std::string encode_record_key(RecordPrefix prefix,
                                             std::initializer_list<uint64_t> fields = {});
 [[nodiscard]] Result<uint64_t> decode_record_key_field(std::string_view key, size_t index);
+[[nodiscard]] inline bool has_record_prefix(std::string_view key, RecordPrefix prefix) {
+  return key.starts_with(static_cast<char>(prefix));
+}
 // Returns the first key after all keys that start with `prefix`.
 [[nodiscard]] std::string encode_record_prefix_end(RecordPrefix prefix);
 

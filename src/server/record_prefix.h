@@ -35,6 +35,11 @@ enum class RecordPrefix : char {
   kLockCreator = 'y',     // The sessions that received fresh inode ids.
   kLockRetention = 'X',   // Ended sessions whose locks may be reclaimed.
 
+  kSnapshot = 'S',        // The shard's snapshots. On the root shard also their catalog.
+  kUndo = 'O',            // The values that snapshots retain.
+  kReferenceCount = 'r',  // Of shared block contents and patches.
+  kJob = 'J',             // Clones and removals. Only on the root shard.
+
   kHistory = 'H',      // The terms in which the shard has served.
   kPeerHistory = 'P',  // The latest state of each other shard that a session has used.
 
@@ -85,6 +90,10 @@ constexpr bool is_record_prefix(char byte) {
     case RecordPrefix::kLockDelegation:
     case RecordPrefix::kLockCreator:
     case RecordPrefix::kLockRetention:
+    case RecordPrefix::kSnapshot:
+    case RecordPrefix::kUndo:
+    case RecordPrefix::kReferenceCount:
+    case RecordPrefix::kJob:
     case RecordPrefix::kHistory:
     case RecordPrefix::kPeerHistory:
       return true;

@@ -13,7 +13,9 @@
 #include "proto/cluster.pb.h"
 #include "proto/session.pb.h"
 #include "raft/replica_options.h"
+#include "runtime/job_launcher.h"
 #include "runtime/runtime.h"
+#include "server/committed_batch.h"
 #include "server/leases/lease_table_options.h"
 #include "storage/append_log.h"
 #include "storage/key_value_store.h"
@@ -49,6 +51,9 @@ struct ShardNodeOptions {
   int slice_record_count = 16384;
   LeaseTableOptions leases;
   raft::ReplicaOptions replica;  // The node sets its `shard_id`, `server_id` and `placement`.
+  // Lets the simulator compute what each snapshot must hold. May be null.
+  std::function<void(const CommittedBatch&)> on_batch_committed;
+  JobLauncher launch_job_worker;  // Without one, the node refuses jobs.
 };
 
 // One server's replica of one shard. It serves the connections of its runtime, whose service id is

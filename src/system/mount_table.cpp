@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kDeviceFieldIndex = 2;
 constexpr size_t kRootPathFieldIndex = 3;
 constexpr size_t kMountPathFieldIndex = 4;
+constexpr size_t kOptionsFieldIndex = 5;
 
 bool is_within(const std::filesystem::path& path, const std::filesystem::path& directory) {
   return std::ranges::mismatch(directory, path).in1 == directory.end();
@@ -30,18 +31,22 @@ std::vector<MountEntry> parse_mount_table(std::string_view text) {
     const auto separator = std::ranges::find(fields, "-");
     std::string mount_path;
     std::string root_path;
-    if (fields.end() - separator >= 4 && fields.size() > kMountPathFieldIndex &&
+    if (fields.end() - separator >= 4 && fields.size() > kOptionsFieldIndex &&
         absl::CUnescape(fields[kMountPathFieldIndex], &mount_path) &&
         absl::CUnescape(fields[kRootPathFieldIndex], &root_path)) {
       table.push_back(
-          {fields[kDeviceFieldIndex], mount_path, separator[1], fields[0], fields[1], root_path});
+          {fields[kDeviceFieldIndex], mount_path, separator[1], fields[0], fields[1], root_path,
+           fields[kOptionsFieldIndex].starts_with("ro") || separator[3].starts_with("ro")});
     }
   }
   return table;
 }
 
-Result<std::vector<MountEntry>> read_mount_table() {
-  ASSIGN_OR_RETURN(const std::string text, read_whole_file("/proc/self/mountinfo"));
+Result<std::vector<MountEntry>> read_mount_table(pid_t process_id) {
+  ASSIGN_OR_RETURN(
+      const std::string text,
+      read_whole_file(fmt::format("/proc/{}/mountinfo",
+                                  process_id == 0 ? "self" : std::to_string(process_id))));
   return parse_mount_table(text);
 }
 

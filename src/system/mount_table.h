@@ -20,6 +20,7 @@ struct MountEntry {
   std::string mount_id;
   std::string parent_mount_id;
   std::filesystem::path root_path = "/";  // Within the file system. It differs for a bind mount.
+  bool is_read_only = false;
 
   [[nodiscard]] bool is_epochfs() const {
     return type == "fuse.epochfs" || type == "fuseblk.epochfs";
@@ -28,7 +29,8 @@ struct MountEntry {
 
 // Parses the format of /proc/PID/mountinfo, and skips malformed lines.
 [[nodiscard]] std::vector<MountEntry> parse_mount_table(std::string_view text);
-[[nodiscard]] Result<std::vector<MountEntry>> read_mount_table();
+// A `process_id` of 0 selects this process.
+[[nodiscard]] Result<std::vector<MountEntry>> read_mount_table(pid_t process_id = 0);
 
 // Returns the topmost entry that holds the resolved `path`, or nullptr.
 [[nodiscard]] const MountEntry* find_mount_entry(const std::vector<MountEntry>& table,

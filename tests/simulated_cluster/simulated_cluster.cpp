@@ -201,7 +201,8 @@ void SimulatedCluster::add_server() {
           .cache_bytes = options_.shard_cache_bytes,
           .slice_record_count = options_.slice_record_count,
           .leases = options_.lease_table_options,
-          .replica = options_.replica_options});
+          .replica = options_.replica_options,
+          .on_batch_committed = options_.on_batch_committed});
   hosts_[address] = &servers_.back();
   if (options_.delta_cache_bytes != 0) {
     servers_.back().start_cache_service({{.path = get_cache_path(servers_.back().get_address()),

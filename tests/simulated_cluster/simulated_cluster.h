@@ -56,6 +56,7 @@ struct SimulatedClusterOptions {
                           .bytes_per_second = 125'000'000};
   int64_t max_clock_drift_ppm = 100;  // Each host draws its drift, in either direction.
   WorkCosts work_costs;
+  std::function<void(const server::CommittedBatch&)> on_batch_committed;  // See ShardNodeOptions.
 };
 
 struct TestClientOptions {

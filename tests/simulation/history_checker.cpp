@@ -27,7 +27,19 @@ struct Loss {
 
 class HistoryChecker {
  public:
-  explicit HistoryChecker(const HistoryFacts& facts) : facts_(facts) {}
+  explicit HistoryChecker(const HistoryFacts& facts)
+      : facts_(facts), snapshot_models_(facts.snapshots.size()) {}
+
+  [[nodiscard]] Result<void> check_snapshots() const {
+    for (size_t index = 0; index < snapshot_models_.size(); ++index) {
+      const SnapshotFacts& snapshot = facts_.snapshots[index];
+      if (const Result<void> result = snapshot_models_[index].check_objects(snapshot.content);
+          !result) {
+        return make_violation("snapshot number={}: {}", snapshot.number, result.error().message);
+      }
+    }
+    return {};
+  }
 
   Result<void> check_event(const HistoryEvent& event) {
     if (event.saved_sequence > get_committed_sequence(event.session_id)) {
@@ -59,7 +71,8 @@ class HistoryChecker {
         .is_stale_permitted = call.uses_expired_reference,
         .is_denial_permitted = facts_.is_credential_restricted,
         .is_no_space_permitted =
-            call.outcome.error == std::errc::no_space_on_device && may_lack_space(call.call),
+            call.outcome.error == std::errc::no_space_on_device &&
+            ((facts_.may_retain_space && facts_.capacity_bytes != 0) || may_lack_space(call.call)),
         .lost_targets = loss != nullptr ? &lost_targets_[loss->session_id] : nullptr};
     if (call.sequence != 0 && loss != nullptr && loss->session_id != event.session_id) {
       return make_violation("P3: accepted although session_id={} lost sequence={}",
@@ -81,7 +94,24 @@ class HistoryChecker {
     }
     RETURN_IF_ERROR(
         model_.apply_call(call.call, call.outcome, get_position(event, call), permitted_errors));
-    return call.sequence == 0 ? Result<void>() : publish_mutation(event, call);
+    if (call.sequence == 0) {
+      return {};
+    }
+    RETURN_IF_ERROR(add_to_snapshots(event, call));
+    return publish_mutation(event, call);
+  }
+
+  Result<void> add_to_snapshots(const HistoryEvent& event, const CallEvent& call) {
+    for (size_t index = 0; index < snapshot_models_.size(); ++index) {
+      const SnapshotFacts& snapshot = facts_.snapshots[index];
+      if (call.sequence <= snapshot.last_sequences.at(event.session_id) &&
+          !snapshot_models_[index].replay_mutation(call.call, call.outcome,
+                                                   get_position(event, call))) {
+        return make_violation("snapshot number={} has this effect without its cause",
+                              snapshot.number);
+      }
+    }
+    return {};
   }
 
   Result<void> check_body(const HistoryEvent& event, const SaveEvent& save) {
@@ -186,6 +216,7 @@ class HistoryChecker {
   }
 
   const HistoryFacts& facts_;
+  std::vector<ReferenceModel> snapshot_models_;
   size_t event_index_ = 0;
   ReferenceModel model_;
   // For each session from its first lost mutation on: the model with its lost mutations. It becomes
@@ -205,7 +236,7 @@ Result<void> check_history(const History& history, const HistoryFacts& facts) {
                             describe_event(event), result.error().message);
     }
   }
-  return {};
+  return checker.check_snapshots();
 }
 
 }  // namespace epochfs

@@ -4,9 +4,16 @@
 #include <map>
 
 #include "base/result.h"
+#include "simulated_cluster/snapshot_content.h"
 #include "simulation/history.h"
 
 namespace epochfs {
+
+struct SnapshotFacts {
+  uint64_t number = 0;
+  std::map<SessionId, Sequence> last_sequences;  // Of the mutations that it must hold.
+  SnapshotContent content;
+};
 
 struct HistoryFacts {
   // The final watermark of each session. A mutation after it is lost.
@@ -16,6 +23,8 @@ struct HistoryFacts {
   bool is_loss_permitted = true;  // False if no client was unreachable for as long as its lease.
   // Of the sessions that were recovered from their edges, which hold no pending mutation.
   std::map<SessionId, Sequence> expiry_sequences;
+  bool may_retain_space = false;  // Snapshots may cause ENOSPC for any growth.
+  std::vector<SnapshotFacts> snapshots;
 };
 
 // Checks the promises:
@@ -26,6 +35,7 @@ struct HistoryFacts {
 // P3, P4: After a loss, a client reports it exactly and accepts nothing until it is acknowledged.
 //   Without a loss, it reports none.
 // P5: The accepted state fits the capacity, and only growth fails with ENOSPC.
+// Each snapshot equals a sequential file system that has applied only its mutations.
 [[nodiscard]] Result<void> check_history(const History& history, const HistoryFacts& facts);
 
 }  // namespace epochfs

@@ -58,6 +58,32 @@ Result<void> ReferenceModel::apply_call(const FileSystemCall& call, const CallOu
   return check_attributes(call, outcome);
 }
 
+Result<void> ReferenceModel::replay_mutation(const FileSystemCall& call, const CallOutcome& outcome,
+                                             const CallPosition& position) {
+  position_ = position;
+  if (const ErrorSet errors = get_required_errors(call); !errors.empty()) {
+    return make_violation("expected {}", describe_error(*errors.begin()));
+  }
+  return apply_mutation(call, outcome);
+}
+
+Result<void> ReferenceModel::check_objects(const std::map<InodeId, proto::Object>& objects) const {
+  for (const auto& [inode_id, actual] : objects) {
+    std::map<std::string, InodeId> entries;
+    for (const proto::Entry& entry : actual.entries()) {
+      entries[entry.name()] = entry.child_id();
+    }
+    const auto expected = objects_.find(inode_id);
+    if (expected == objects_.end() || expected->second.entries != entries ||
+        expected->second.content != actual.inline_data() ||
+        expected->second.access.SerializeAsString() != actual.access().SerializeAsString()) {
+      return make_violation("inode_id={} with status={{{}}} differs from the model", inode_id,
+                            actual.status().ShortDebugString());
+    }
+  }
+  return {};
+}
+
 uint64_t ReferenceModel::get_minimum_used_bytes() const {
   uint64_t used_bytes = 0;
   for (const auto& [inode_id, object] : objects_) {

@@ -45,6 +45,12 @@ class ReferenceModel {
   Result<void> apply_call(const FileSystemCall& call, const CallOutcome& outcome,
                           const CallPosition& position, const PermittedErrors& permitted_errors);
 
+  // Applies a successful mutation. Fails if the state does not permit it.
+  Result<void> replay_mutation(const FileSystemCall& call, const CallOutcome& outcome,
+                               const CallPosition& position);
+  // Compares the access, the entries, and the content with `inline_data`.
+  [[nodiscard]] Result<void> check_objects(const std::map<InodeId, proto::Object>& objects) const;
+
   // Adds the targets that `call` has in the current state.
   void add_targets(const FileSystemCall& call, CallTargets& targets) const;
 

@@ -13,6 +13,7 @@
 #include "simulation/history_checker.h"
 #include "simulation/invariants/invariant_monitor.h"
 #include "simulation/membership_changer.h"
+#include "simulation/snapshot_workload.h"
 #include "simulation/stress/stress_scenarios.h"
 #include "simulation/trace.h"
 #include "simulation/violation.h"
@@ -39,8 +40,9 @@ class Simulation {
  public:
   explicit Simulation(uint64_t seed)
       : scenario_(draw_scenario(seed)),
+        has_snapshots_(seed >= kFirstSnapshotSeed),
         liveness_timeout_(std::chrono::seconds(60) + 4 * scenario_.cluster.lease_duration),
-        cluster_(scenario_.cluster),
+        cluster_(make_cluster_options()),
         world_(cluster_.get_world()),
         injector_(cluster_, scenario_, clients_,
                   [this](uint32_t home_index, SessionId previous_session_id) {
@@ -62,6 +64,9 @@ class Simulation {
     recording_.on_edge_save = std::bind_front(&FaultInjector::observe_edge_save, &injector_);
     for (uint32_t home_index = 0; home_index < scenario_.workload.client_count; ++home_index) {
       clients_.emplace_back(cluster_, recording_, scenario_, home_index, 0);
+    }
+    if (has_snapshots_) {
+      snapshots_.emplace(cluster_, scenario_, clients_);
     }
   }
 
@@ -99,6 +104,16 @@ class Simulation {
   }
 
  private:
+  SimulatedClusterOptions make_cluster_options() {
+    SimulatedClusterOptions options = scenario_.cluster;
+    options.on_batch_committed = [this](const server::CommittedBatch& batch) {
+      if (snapshots_) {
+        snapshots_->record_batch(batch);
+      }
+    };
+    return options;
+  }
+
   [[nodiscard]] bool is_free_of_faults() const {
     return scenario_.faults.empty() && !scenario_.has_short_isolations;
   }
@@ -244,6 +259,10 @@ class Simulation {
     ASSIGN_OR_RETURN(const ObjectAttributes root, auditor.get_test_client().get_attributes("/"));
     root_cost_ = get_object_cost(root.access);
     RETURN_IF_ERROR(auditor.get_test_client().flush_mutations());
+    if (snapshots_) {
+      RETURN_IF_ERROR(
+          snapshots_->read_and_delete_snapshots(auditor.get_test_client(), liveness_timeout_));
+    }
     auditor.start_shutdown();
     if (!world_.run_until([&] { return !auditor.is_running(); }, liveness_timeout_)) {
       return make_violation("the shutdown of the auditor is stuck");
@@ -284,10 +303,14 @@ class Simulation {
         return make_violation("a client misreported its predecessor: {}", state.ShortDebugString());
       }
     }
+    if (snapshots_) {
+      RETURN_IF_ERROR(snapshots_->add_facts(facts));
+    }
     return facts;
   }
 
   Scenario scenario_;
+  bool has_snapshots_;
   Duration liveness_timeout_;
   Recording recording_;
   SimulatedCluster cluster_;
@@ -296,9 +319,11 @@ class Simulation {
   std::optional<RecordingClient> auditor_;
   FaultInjector injector_;
   MembershipChanger changer_{cluster_, scenario_};
-  InvariantMonitor monitor_{cluster_,
-                            {.is_denial_permitted = scenario_.credential.has_value()},
-                            std::bind_front(&FaultInjector::draw_delivery_fault, &injector_)};
+  InvariantMonitor monitor_{
+      cluster_,
+      {.is_denial_permitted = scenario_.credential.has_value(), .has_snapshots = has_snapshots_},
+      std::bind_front(&FaultInjector::draw_delivery_fault, &injector_)};
+  std::optional<SnapshotWorkload> snapshots_;
   std::vector<proto::SessionState> reported_outcomes_;  // Of previous sessions.
   Space root_cost_;
 };

@@ -9,6 +9,9 @@ namespace epochfs {
 // The last of each run of this many seeds runs a stress scenario instead of the random workload.
 inline constexpr uint64_t kStressSeedInterval = 10;
 
+// From this seed on, the simulations also take snapshots.
+inline constexpr uint64_t kFirstSnapshotSeed = 1'000'000'000;
+
 struct SimulationSummary {
   uint64_t trace_hash = 0;
   uint64_t event_count = 0;

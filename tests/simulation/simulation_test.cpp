@@ -36,6 +36,14 @@ TEST_P(Simulation, KeepsAllPromises) {
   }
 }
 
+TEST_P(Simulation, SnapshotsEqualTheReferenceModel) {
+  const uint64_t first_seed = kFirstSnapshotSeed + GetParam();
+  for (uint64_t seed = first_seed; seed < first_seed + (kSeedsPerGroup / 5); ++seed) {
+    const Result<SimulationSummary> summary = run_simulation(seed);
+    EXPECT_TRUE(summary) << summary.error().message << "\nReplay it with: simulate -v " << seed;
+  }
+}
+
 TEST_P(Simulation, ReplaysExactlyFromItsSeed) {
   const SimulationSummary expected = run_simulation(GetParam()).value();
   // Another run in between changes the addresses that the allocator returns.

@@ -25,6 +25,7 @@ struct FuseAdapterOptions {
   std::string state_path;             // A private directory; see WriteBackQueue.
   PageExpiry* page_expiry = nullptr;  // Optional. Must outlive the adapter.
   CoherenceOptions coherence;
+  std::function<Result<void>(pid_t, uid_t, int socket)> adopt_control_socket{};  // Thread-safe.
 };
 
 struct OpenFile {

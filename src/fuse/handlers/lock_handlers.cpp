@@ -9,6 +9,7 @@
 #include <tuple>
 #include <utility>
 
+#include "fuse/handlers/control_ioctl.h"
 #include "fuse/handlers/handlers.h"
 
 namespace epochfs::fuse {
@@ -185,6 +186,18 @@ void handle_ioctl(fuse_req_t handle, fuse_ino_t /*inode_id*/, unsigned command, 
                   size_t /*input_bytes*/, size_t /*output_bytes*/) {
   if (command == kCompareHandleCommand) {
     fuse_reply_ioctl(handle, reinterpret_cast<uintptr_t>(argument) == info->fh ? 1 : 0, nullptr, 0);
+  } else if (FuseAdapter& adapter = get_adapter(handle); command == kControlHandoverCommand) {
+    // Closing a copy of the caller's descriptor can send a request to this mount.
+    const auto result = std::make_shared<Result<void>>();
+    adapter.get_runtime().run_in_background(
+        [=, &adopt = adapter.get_options().adopt_control_socket, caller = *fuse_req_ctx(handle)] {
+          *result =
+              adopt(caller.pid, caller.uid, static_cast<int>(reinterpret_cast<intptr_t>(argument)));
+        },
+        [=] {
+          fuse_reply_ioctl(handle, *result ? 0 : -static_cast<int>(result->error().code), nullptr,
+                           0);
+        });
   } else {
     fuse_reply_err(handle, ENOSYS);
   }

@@ -1,5 +1,6 @@
 #include "server/check/record_checker.h"
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -13,9 +14,11 @@
 #include "server/check/link_checker.h"
 #include "server/coordinator/outbox_records.h"
 #include "server/participant/block_records.h"
+#include "server/participant/block_values.h"
 #include "server/participant/garbage_runs.h"
 #include "server/participant/part_cursor.h"
 #include "server/participant/record_format.h"
+#include "server/snapshot/snapshot_state.h"
 #include "server/space/space_accounts.h"
 #include "storage/record_store.h"
 
@@ -30,6 +33,7 @@ class RecordChecker {
                 const std::stop_token& stop_token)
       : records_(storage::make_record_store(snapshot, kCacheBytes)),
         garbage_(*records_),
+        snapshots_(*records_),
         shard_id_(shard_id),
         stop_token_(stop_token),
         links_(shard_id) {}
@@ -39,14 +43,21 @@ class RecordChecker {
     scan_prefix(RecordPrefix::kObject, &RecordChecker::check_object_record);
     finish_object();
     scan_prefix(RecordPrefix::kBlockLength, &RecordChecker::check_block);
-    scan_prefix(RecordPrefix::kBlock, &RecordChecker::check_block_content);
-    scan_prefix(RecordPrefix::kBlockPatch, &RecordChecker::check_block_patch);
+    scan_prefix(RecordPrefix::kUndo, &RecordChecker::check_undo_record);
+    if (has_shared_values()) {
+      scan_prefix(RecordPrefix::kBlock, &RecordChecker::count_value_references);
+      scan_prefix(RecordPrefix::kBlockPatch, &RecordChecker::count_value_references);
+    } else {
+      scan_prefix(RecordPrefix::kBlock, &RecordChecker::check_block_content);
+      scan_prefix(RecordPrefix::kBlockPatch, &RecordChecker::check_block_patch);
+    }
     scan_prefix(RecordPrefix::kOrphan, &RecordChecker::check_orphan_marker);
     scan_prefix(RecordPrefix::kOutbox, &RecordChecker::list_pending_objects);
     if (shard_id_ == kRootShardId && !records_->get_value(encode_inode_key(kRootInodeId))) {
       add_defect(report_, "the root directory is missing");
     }
     links_.finish_check(report_, /*has_partial_parts=*/!partial_inode_ids_.empty());
+    check_snapshots();
     check_space();
     return std::move(report_);
   }
@@ -57,8 +68,11 @@ class RecordChecker {
   void scan_prefix(RecordPrefix prefix, RecordCheck check) {
     const auto check_record = [&](std::string_view key, std::string_view value = {}) {
       if (const Result<void> result = (this->*check)(key, value); !result) {
-        add_defect(report_, "inode_id={}: {}", decode_record_key_field(key, 0).value_or(0),
-                   result.error().message);
+        add_defect(
+            report_, "inode_id={}: {}",
+            decode_record_key_field(prefix == RecordPrefix::kUndo ? get_original_key(key) : key, 0)
+                .value_or(0),
+            result.error().message);
       }
       return !stop_token_.stop_requested();
     };
@@ -146,17 +160,61 @@ class RecordChecker {
     subdirectory_count_ = 0;
   }
 
-  Result<void> check_block(std::string_view key, std::string_view value) {
-    ASSIGN_OR_RETURN(const InodeId inode_id, decode_record_key_field(key, 0));
-    ASSIGN_OR_RETURN(const uint64_t block_index, decode_record_key_field(key, 1));
-    ASSIGN_OR_RETURN(const BlockHeader header, decode_block_header(value));
-    used_ += get_block_cost(header.length_bytes);
-    // The scan for the digest reports damaged blocks.
-    if (const auto block = merge_block_records(*records_, inode_id, block_index, header,
-                                               DamagePolicy::kReturnError);
-        !block && block.error().code == kMalformedBlockErrorCode) {
-      return tl::unexpected(block.error());
+  Result<void> check_block_values(const StoredBlock& block) {
+    for (uint64_t value_index = 0; has_shared_values() && value_index <= block.header.patch_count;
+         ++value_index) {
+      if (const std::string key = block.get_value_key(value_index);
+          has_block_value(*records_, key)) {
+        reference_balance_ += std::hash<std::string_view>()(key);
+      }
     }
+    // The scan for the digest reports damaged blocks.
+    if (const auto data = merge_block_records(*records_, block.inode_id, block.block_index,
+                                              block.header, DamagePolicy::kReturnError);
+        !data && data.error().code == kMalformedBlockErrorCode) {
+      return tl::unexpected(data.error());
+    }
+    return {};
+  }
+
+  Result<void> check_undo_record(std::string_view undo_key, std::string_view value) {
+    ASSIGN_OR_RETURN(const SnapshotNumber number, decode_record_key_field(undo_key, 0));
+    const std::string_view key = get_original_key(undo_key);
+    ASSIGN_OR_RETURN(const uint64_t size_bytes, get_retained_bytes(key, value));
+    retained_bytes_[number] += size_bytes;
+    if (value.empty() || !has_record_prefix(key, RecordPrefix::kBlockLength)) {
+      return {};
+    }
+    ASSIGN_OR_RETURN(const StoredBlock block, decode_stored_block(key, value));
+    return check_block_values(block);
+  }
+
+  void check_snapshots() {
+    used_ += Space{snapshots_.get_total_bytes()};
+    for (const auto& [number, size_bytes] : snapshots_.get_retained_bytes()) {
+      retained_bytes_.try_emplace(number, 0);
+    }
+    if (retained_bytes_ != snapshots_.get_retained_bytes()) {
+      add_defect(report_, "the undo records of the snapshots differ from their counters");
+    }
+    if (reference_balance_ != 0) {
+      add_defect(report_, "the reference counts of shared blocks differ from their headers");
+    }
+  }
+
+  // Until the first snapshot, each value belongs to the header with the same key fields.
+  [[nodiscard]] bool has_shared_values() const { return snapshots_.get_last_number() != 0; }
+
+  Result<void> count_value_references(std::string_view key, std::string_view /*value*/) {
+    reference_balance_ -= read_reference_count(*records_, key) * std::hash<std::string_view>()(key);
+    return {};
+  }
+
+  Result<void> check_block(std::string_view key, std::string_view value) {
+    ASSIGN_OR_RETURN(const StoredBlock block, decode_stored_block(key, value));
+    const auto& [inode_id, block_index, header] = block;
+    used_ += get_block_cost(header.length_bytes);
+    RETURN_IF_ERROR(check_block_values(block));
     if (garbage_.awaits_erasure(inode_id, block_index)) {
       return {};
     }
@@ -259,6 +317,10 @@ class RecordChecker {
 
   std::unique_ptr<storage::RecordStore> records_;
   GarbageRuns garbage_;
+  SnapshotState snapshots_;
+  std::map<SnapshotNumber, uint64_t> retained_bytes_;
+  // The hashes of the keys of block values: added for each header, and subtracted for each count.
+  uint64_t reference_balance_ = 0;
   ShardId shard_id_;
   const std::stop_token& stop_token_;
   LinkChecker links_;

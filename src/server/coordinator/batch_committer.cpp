@@ -9,6 +9,7 @@
 #include "model/change_set_summary.h"
 #include "model/wire_fields.h"
 #include "server/coordinator/flow_control.h"
+#include "server/snapshot/snapshot_service.h"
 
 namespace epochfs::server {
 namespace {
@@ -239,7 +240,12 @@ void BatchCommitter::stage_next_chunk(uint64_t offset) {
 }
 
 void BatchCommitter::commit_parts() {
+  const SnapshotNumber number =
+      session_.home_participant.get_snapshots().get_state().get_last_number();
+  session_.leader.report_batch({session_.leader.get_term(), session_.get_session_id(),
+                                session_.get_committed_sequence() + 1, last_sequence_, number});
   for (auto& [shard_id, part] : *parts_) {
+    part.set_snapshot_number(number);
     outbox_.add_part(shard_id, std::move(part));
   }
   COUNT_METRIC("committed_batches_total", "Batches that this server committed as a coordinator.",

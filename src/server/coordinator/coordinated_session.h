@@ -20,6 +20,7 @@ class CoordinatedSession {
   CoordinatedSession(SessionContext session, Task on_freed);
 
   [[nodiscard]] const proto::SessionRecord& get_record() const { return session_.record; }
+  [[nodiscard]] const Outbox& get_outbox() const { return outbox_; }
 
   // Call it at once if an earlier leader opened the session.
   void extend_first_timeout() {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -174,6 +175,12 @@ void Coordinator::add_session_counts(proto::ShardReport& report) const {
   }
 }
 
+bool Coordinator::has_parts_of_snapshot(uint64_t snapshot_number) const {
+  return std::ranges::any_of(sessions_, [&](const auto& session) {
+    return session.second.get_outbox().has_parts_of_snapshot(snapshot_number);
+  });
+}
+
 void Coordinator::handle_map_change() {
   edge_discarder_.resume_discards();
   revocations_.handle_map_change();
@@ -337,7 +344,8 @@ void Coordinator::start_status_query(proto::ClusterStatusRequest request,
                 credential.credential_id());
   };
   const uint64_t query_id = ++last_query_id_;
-  status_queries_.try_emplace(query_id, context_, request, requester, is_waiter_visible,
+  status_queries_.try_emplace(query_id, context_, request, requester, credential.credential_id(),
+                              is_waiter_visible,
                               [this, query_id] { status_queries_.erase(query_id); });
 }
 

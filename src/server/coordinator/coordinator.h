@@ -35,6 +35,8 @@ class Coordinator {
   [[nodiscard]] std::vector<proto::SessionSummary> list_sessions() const;
   // Sets `session_count` and `edges`.
   void add_session_counts(proto::ShardReport& report) const;
+  // Whether a committed part that belongs into the snapshot may be unapplied.
+  [[nodiscard]] bool has_parts_of_snapshot(uint64_t snapshot_number) const;
   // Must follow each change of the cluster map.
   void handle_map_change();
   [[nodiscard]] RevocationList& get_revocations() { return revocations_; }

@@ -1,5 +1,6 @@
 #include "server/coordinator/outbox.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
@@ -88,6 +89,11 @@ void Outbox::add_part(ShardId shard_id, proto::ChangeSet change_set) {
     return;
   }
   proto::BatchPart part;
+  if (is_staged && change_set.snapshot_number() != 0) {
+    // Parsing merges this chunk into the earlier ones.
+    part.mutable_change_set()->set_snapshot_number(change_set.snapshot_number());
+    stage_chunk(shard_id, id.last_sequence, serialize_message(part));
+  }
   part.set_session_id(id.session_id);
   *part.mutable_change_set() = std::move(change_set);
   session_.leader.get_records().put_record(encode_outbox_key(id),
@@ -101,12 +107,18 @@ bool Outbox::has_parts(ShardId shard_id) const {
   return part != parts_.end() && part->first.shard_id == shard_id;
 }
 
+bool Outbox::has_parts_of_snapshot(uint64_t snapshot_number) const {
+  return std::ranges::any_of(
+      parts_, [&](const auto& part) { return part.second.snapshot_number < snapshot_number; });
+}
+
 void Outbox::register_part(const PartId& id) {
   const auto staged = staged_chunk_counts_.extract(id);
   parts_[id].chunk_count = staged ? staged.mapped() : 0;
 }
 
 void Outbox::send_part(const PartId& id, proto::BatchPart part) {
+  parts_.at(id).snapshot_number = part.change_set().snapshot_number();
   // A call to the home shard would start late, and the session's requests could overtake it.
   if (id.shard_id == session_.leader.get_shard_id()) {
     session_.leader.get_participant_queue().apply_part(

@@ -38,10 +38,12 @@ class Outbox {
   void add_part(ShardId shard_id, proto::ChangeSet change_set);
   [[nodiscard]] bool is_empty() const { return parts_.empty(); }
   [[nodiscard]] bool has_parts(ShardId shard_id) const;
+  [[nodiscard]] bool has_parts_of_snapshot(uint64_t snapshot_number) const;
 
  private:
   struct StoredPart {
     uint64_t chunk_count = 0;
+    uint64_t snapshot_number = 0;    // 0 until the part is read.
     std::unique_ptr<PeerCall> call;  // Null for the home shard.
   };
 

@@ -15,9 +15,10 @@ constexpr Duration kShardStatusTimeout = std::chrono::seconds(2);
 }  // namespace
 
 StatusQuery::StatusQuery(ShardContext& context, const proto::ClusterStatusRequest& request,
-                         Requester requester, std::function<bool(SessionId)> is_waiter_visible,
-                         Task on_finished)
+                         Requester requester, uint64_t credential_id,
+                         std::function<bool(SessionId)> is_waiter_visible, Task on_finished)
     : requester_(std::move(requester)),
+      credential_id_(credential_id),
       is_waiter_visible_(std::move(is_waiter_visible)),
       on_finished_(std::move(on_finished)),
       timer_(context.get_runtime()) {
@@ -55,6 +56,13 @@ void StatusQuery::finish_query() {
                              &proto::LeaseHolder::session_id)) {
       shard.clear_path_report();
     }
+    auto& jobs = *shard.mutable_jobs();
+    jobs.erase(std::remove_if(jobs.begin(), jobs.end(),
+                              [&](const proto::JobSummary& job) {
+                                return job.credential_id() != credential_id_ &&
+                                       !is_waiter_visible_(lease::kNoSessionId);
+                              }),
+               jobs.end());
   }
   proto::Message message;
   *message.mutable_cluster_status_reply() = std::move(reply_);

@@ -15,13 +15,14 @@ class StatusQuery {
  public:
   // The reply has only the blockers of visible waiters. `on_finished` may destroy this object.
   StatusQuery(ShardContext& context, const proto::ClusterStatusRequest& request,
-              Requester requester, std::function<bool(SessionId)> is_waiter_visible,
-              Task on_finished);
+              Requester requester, uint64_t credential_id,
+              std::function<bool(SessionId)> is_waiter_visible, Task on_finished);
 
  private:
   void finish_query();
 
   Requester requester_;
+  uint64_t credential_id_;
   std::function<bool(SessionId)> is_waiter_visible_;
   Task on_finished_;
   proto::ClusterStatusReply reply_;

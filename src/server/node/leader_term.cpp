@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "base/probe.h"
 #include "base/serialization.h"
 #include "model/cluster_map.h"
 #include "model/restore_plan.h"
@@ -10,9 +11,12 @@
 #include "server/coordinator/session_context.h"
 #include "server/message_record.h"
 #include "server/node/map_exchange.h"
+#include "server/snapshot/snapshot_reader.h"
 
 namespace epochfs::server {
 namespace {
+
+constexpr Duration kDrainPollInterval = std::chrono::milliseconds(5);
 
 // `epochfs restore` changes only the server's map. The first leader of each shard stores the
 // change.
@@ -75,6 +79,8 @@ LeaderTerm::LeaderTerm(Runtime& runtime, raft::Replica& replica,
       participant_queue_(*this, *participant_, make_slice_limits(options.slice_record_count)),
       coordinator_(std::make_unique<Coordinator>(
           *this, *participant_, FlowControlOptions{.memory_bytes = options.cache_bytes / 2})) {
+  ledger_->set_shortage_handler(std::bind_front(&SnapshotSpace::relieve_shortage,
+                                                &participant_->get_snapshots().get_space()));
   history_.start_term();
   offer_cluster_map(options_, cluster_map_);
   if (space_pool_ != nullptr) {
@@ -85,6 +91,10 @@ LeaderTerm::LeaderTerm(Runtime& runtime, raft::Replica& replica,
         .revocations = coordinator_->get_revocations(),
         .set_map = std::bind_front(&LeaderTerm::adopt_cluster_map, this),
         .reclaim_idle_space = std::bind_front(&ShardLedger::reclaim_idle_space, ledger_.get())});
+    snapshot_controller_ =
+        std::make_unique<SnapshotController>(*this, participant_->get_snapshots());
+    jobs_ = std::make_unique<JobTable>(*this, *snapshot_controller_,
+                                       coordinator_->get_revocations(), options_.launch_job_worker);
   }
 }
 
@@ -131,6 +141,19 @@ void LeaderTerm::handle_client_message(proto::Message message, const proto::Cred
     }
     return;
   }
+  if (message.has_snapshot_read_request() ||
+      (message.has_snapshot_request() && snapshot_controller_ != nullptr)) {
+    if (const auto result = handle_snapshot_message(message, credential, requester); !result) {
+      send_reply_after_commit(*this, requester, make_failure_reply(result.error()));
+    }
+    return;
+  }
+  if ((message.has_job_request() || message.has_job_report()) && jobs_ != nullptr) {
+    if (const auto result = jobs_->handle_message(message, credential, requester); !result) {
+      send_reply_after_commit(*this, requester, make_failure_reply(result.error()));
+    }
+    return;
+  }
   if (message.has_renew_session()) {
     send_newer_map(options_, message.renew_session().map_version(), requester);
   }
@@ -155,6 +178,39 @@ Result<void> LeaderTerm::call_controller(const proto::Message& message,
   return {};
 }
 
+Result<void> LeaderTerm::handle_snapshot_message(const proto::Message& message,
+                                                 const proto::Credential& credential,
+                                                 const Requester& requester) {
+  RETURN_IF_ERROR(check_credential(credential));
+  if (!credential.may_act_as_root()) {
+    return make_error(std::errc::operation_not_permitted,
+                      "snapshots need root, and credential name={:?} may not act as root",
+                      credential.name());
+  }
+  if (message.has_snapshot_request()) {
+    return snapshot_controller_->handle_request(message.snapshot_request(), requester);
+  }
+  proto::Message reply;
+  ASSIGN_OR_RETURN(*reply.mutable_snapshot_read_reply(),
+                   read_snapshot_objects(participant_->get_snapshots().get_state(),
+                                         message.snapshot_read_request(),
+                                         (options_.slice_record_count + 3) / 4));
+  send_reply_after_commit(*this, requester, std::move(reply));
+  return {};
+}
+
+void LeaderTerm::send_after_drain(SnapshotNumber number, const PeerResponder& responder,
+                                  const proto::PeerReply& reply) {
+  if (!coordinator_->has_parts_of_snapshot(number)) {
+    responder(reply);
+    return;
+  }
+  PROBE("snapshot.awaits_outbox");
+  runtime_.start_timer(kDrainPollInterval, lifetime_.guard_callback([=, this] {
+    send_after_drain(number, responder, reply);
+  }));
+}
+
 void LeaderTerm::handle_peer_message(proto::PeerRequest request, const Requester& requester) {
   if (request.has_hello()) {
     handle_peer_hello(request.hello(), requester);
@@ -166,6 +222,7 @@ void LeaderTerm::handle_peer_message(proto::PeerRequest request, const Requester
   }
   allow_proposal_split(request.has_apply() ? request.ByteSizeLong() : 0);
   handle_peer_request(std::move(request), [this, requester](proto::PeerReply reply) {
+    reply.set_snapshot_number(participant_->get_snapshots().get_state().get_last_number());
     proto::Message message;
     *message.mutable_peer_reply() = std::move(reply);
     run_after_commit([requester, message = std::move(message)]() mutable {
@@ -207,7 +264,11 @@ void LeaderTerm::allow_proposal_split(uint64_t upcoming_bytes) {
 
 std::unique_ptr<PeerCall> LeaderTerm::call_shard(ShardId shard_id, proto::PeerRequest request,
                                                  std::function<void(proto::PeerReply)> on_reply) {
-  return peer_caller_.call_shard(shard_id, std::move(request), std::move(on_reply));
+  return peer_caller_.call_shard(
+      shard_id, std::move(request), [this, on_reply = std::move(on_reply)](proto::PeerReply reply) {
+        participant_->get_snapshots().observe_number(reply.snapshot_number());
+        on_reply(std::move(reply));
+      });
 }
 
 void LeaderTerm::handle_peer_request(proto::PeerRequest request, PeerResponder responder) {
@@ -246,7 +307,15 @@ void LeaderTerm::dispatch_peer_request(proto::PeerRequest request, PeerResponder
         [this, request = std::move(request), responder = std::move(responder)] {
           responder(execute_peer_request(request));
         });
+  } else if (request.has_snapshot_sync()) {
+    participant_->get_snapshots().handle_sync(
+        request.snapshot_sync(),
+        std::bind_front(&LeaderTerm::send_after_drain, this,
+                        request.snapshot_sync().drained_number(), std::move(responder)));
   } else if (request.has_reclaim()) {
+    if (request.reclaim().may_recall_grants()) {
+      participant_->get_snapshots().get_space().reduce_headroom();
+    }
     ledger_->handle_reclaim_request(request.reclaim(), std::move(responder));
   } else if (request.status().include_waiters() || request.shard_probe().confirms_health()) {
     replica_.confirm_healthy_members([this, request = std::move(request),
@@ -286,6 +355,8 @@ proto::PeerReply LeaderTerm::execute_peer_request(const proto::PeerRequest& requ
     history_.handle_ping(request.ping());
   } else if (request.has_delta_secret()) {
     reply.set_delta_secret(DeltaService::derive_cluster_secret(*this));
+  } else if (request.has_expired_snapshot_number() && snapshot_controller_ != nullptr) {
+    snapshot_controller_->expire_for_space(request.expired_snapshot_number());
   } else if (request.has_allowance() && space_pool_ != nullptr) {
     reply = space_pool_->handle_request(request.allowance());
   } else {
@@ -324,6 +395,9 @@ proto::ShardStatus LeaderTerm::get_status(const proto::ClusterStatusRequest& req
     *status.mutable_path_report() = participant_->report_path(request.path_query());
   }
   if (request.include_waiters()) {
+    if (jobs_ != nullptr) {
+      jobs_->add_summaries(status);
+    }
     for (proto::Blocker& blocker : participant_->list_blockers()) {
       *status.add_blockers() = std::move(blocker);
     }

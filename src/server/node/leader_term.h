@@ -7,6 +7,7 @@
 #include "base/lifetime.h"
 #include "raft/replica.h"
 #include "server/coordinator/coordinator.h"
+#include "server/jobs/job_table.h"
 #include "server/leader_context.h"
 #include "server/node/group_commit.h"
 #include "server/node/peer_caller.h"
@@ -16,6 +17,7 @@
 #include "server/placement/placement_controller.h"
 #include "server/requester.h"
 #include "server/shard_node.h"
+#include "server/snapshot/snapshot_controller.h"
 #include "server/space/shard_ledger.h"
 #include "server/space/space_pool.h"
 
@@ -51,6 +53,11 @@ class LeaderTerm final : public LeaderContext {
   void run_after_commit(Task task) override;
   void allow_proposal_split(uint64_t upcoming_bytes) override;
   [[nodiscard]] ParticipantQueue& get_participant_queue() override { return participant_queue_; }
+  void report_batch(const CommittedBatch& batch) override {
+    if (options_.on_batch_committed) {
+      options_.on_batch_committed(batch);
+    }
+  }
   [[nodiscard]] std::unique_ptr<PeerCall> call_shard(
       ShardId shard_id, proto::PeerRequest request,
       std::function<void(proto::PeerReply)> on_reply) override;
@@ -62,6 +69,12 @@ class LeaderTerm final : public LeaderContext {
   }
   Result<void> call_controller(const proto::Message& message, const proto::Credential& credential,
                                const Requester& requester);
+  Result<void> handle_snapshot_message(const proto::Message& message,
+                                       const proto::Credential& credential,
+                                       const Requester& requester);
+  // Sends `reply` once this coordinator's parts of the snapshot are applied.
+  void send_after_drain(SnapshotNumber number, const PeerResponder& responder,
+                        const proto::PeerReply& reply);
   [[nodiscard]] proto::ShardReport make_report() const;
   void handle_peer_hello(const proto::PeerHello& hello, const Requester& requester);
   // Ends the term in a later task.
@@ -86,7 +99,9 @@ class LeaderTerm final : public LeaderContext {
   std::unique_ptr<Participant> participant_;
   ParticipantQueue participant_queue_;
   std::unique_ptr<Coordinator> coordinator_;
-  std::unique_ptr<PlacementController> controller_;  // Only on the root shard.
+  std::unique_ptr<PlacementController> controller_;          // Only on the root shard.
+  std::unique_ptr<SnapshotController> snapshot_controller_;  // The same.
+  std::unique_ptr<JobTable> jobs_;                           // The same.
   Lifetime lifetime_;
 };
 

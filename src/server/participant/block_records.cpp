@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/serialization.h"
 #include "model/limits.h"
+#include "proto/block_records.pb.h"
 #include "server/record_key.h"
 
 namespace epochfs::server {
@@ -11,18 +13,42 @@ std::string encode_block_header_key(InodeId inode_id, uint64_t block_index) {
   return encode_record_key(RecordPrefix::kBlockLength, {inode_id, block_index});
 }
 
-std::string encode_block_content_key(InodeId inode_id, uint64_t block_index) {
-  return encode_record_key(RecordPrefix::kBlock, {inode_id, block_index});
+std::string encode_block_value_key(const BlockValueId& id, uint64_t block_index,
+                                   uint64_t value_index) {
+  if (value_index == 0 && id.slot == 0) {
+    return encode_record_key(RecordPrefix::kBlock, {id.inode_id, block_index});
+  }
+  return encode_record_key(value_index == 0 ? RecordPrefix::kBlock : RecordPrefix::kBlockPatch,
+                           {id.inode_id, block_index, id.slot});
 }
 
-std::string encode_block_patch_key(InodeId inode_id, uint64_t block_index, uint64_t patch_index) {
-  return encode_record_key(RecordPrefix::kBlockPatch, {inode_id, block_index, patch_index});
+BlockValueId StoredBlock::get_value_id(uint64_t value_index) const {
+  return value_index < header.value_ids.size()
+             ? header.value_ids[value_index]
+             : BlockValueId{inode_id, get_default_slot(value_index)};
+}
+
+std::string StoredBlock::get_value_key(uint64_t value_index) const {
+  return encode_block_value_key(get_value_id(value_index), block_index, value_index);
+}
+
+void StoredBlock::list_value_ids() {
+  while (header.value_ids.size() <= header.patch_count) {
+    header.value_ids.push_back(get_value_id(header.value_ids.size()));
+  }
 }
 
 std::string encode_block_header(const BlockHeader& header) {
-  return header.patch_count == 0
-             ? encode_record_fields({header.length_bytes})
-             : encode_record_fields({header.length_bytes, header.patch_count, header.patch_bytes});
+  if (header.patch_count == 0 && header.value_ids.empty()) {
+    return encode_record_fields({header.length_bytes});
+  }
+  proto::BlockReferences references;
+  for (const BlockValueId& id : header.value_ids) {
+    references.add_value_ids(id.inode_id);
+    references.add_value_ids(id.slot);
+  }
+  return encode_record_fields({header.length_bytes, header.patch_count, header.patch_bytes}) +
+         serialize_message(references);
 }
 
 Result<BlockHeader> decode_block_header(std::string_view value) {
@@ -32,7 +58,25 @@ Result<BlockHeader> decode_block_header(std::string_view value) {
     ASSIGN_OR_RETURN(header.patch_count, decode_record_field(value, 1));
     ASSIGN_OR_RETURN(header.patch_bytes, decode_record_field(value, 2));
   }
+  if (constexpr size_t kFieldBytes = 3 * kRecordFieldBytes; value.size() > kFieldBytes) {
+    value.remove_prefix(kFieldBytes);
+    proto::BlockReferences references;
+    if (!references.ParseFromArray(value.data(), static_cast<int>(value.size()))) {
+      return make_error(std::errc::bad_message, "the references of a block header are malformed");
+    }
+    for (int index = 0; index + 1 < references.value_ids_size(); index += 2) {
+      header.value_ids.push_back({references.value_ids(index), references.value_ids(index + 1)});
+    }
+  }
   return header;
+}
+
+Result<StoredBlock> decode_stored_block(std::string_view key, std::string_view value) {
+  StoredBlock block;
+  ASSIGN_OR_RETURN(block.inode_id, decode_record_key_field(key, 0));
+  ASSIGN_OR_RETURN(block.block_index, decode_record_key_field(key, 1));
+  ASSIGN_OR_RETURN(block.header, decode_block_header(value));
+  return block;
 }
 
 std::string encode_block_patch(uint64_t offset, std::string_view data) {
@@ -48,13 +92,13 @@ Result<std::string> merge_block_records(const storage::KeyValueReader& records, 
     }
     return records.get_value(key);
   };
-  ASSIGN_OR_RETURN(std::optional<std::string> content,
-                   read_value(encode_block_content_key(inode_id, block_index)));
+  const StoredBlock stored{inode_id, block_index, header};
+  ASSIGN_OR_RETURN(std::optional<std::string> content, read_value(stored.get_value_key(0)));
   std::string block = std::move(content).value_or("");
   uint64_t patch_count = 0;
   for (; patch_count < header.patch_count; ++patch_count) {
     ASSIGN_OR_RETURN(const std::optional<std::string> patch,
-                     read_value(encode_block_patch_key(inode_id, block_index, patch_count)));
+                     read_value(stored.get_value_key(patch_count + 1)));
     const uint64_t offset =
         patch ? decode_record_field(*patch, 0).value_or(kBlockBytes) : kBlockBytes;
     if (offset >= kBlockBytes) {

@@ -67,6 +67,7 @@ Space truncate_and_move_data(ShardBlockStore& blocks, proto::Object& record, Ino
   } else {
     if (retained_bytes % kBlockBytes != 0) {
       boundary_block = blocks.read_block(inode_id, boundary_index);
+      blocks.preserve_block(inode_id, boundary_index);  // Its erasure frees no space.
     }
     // The boundary block is erased first. It is measured as a replacement.
     erased_cost = blocks.discard_blocks(inode_id, {boundary_index, UINT64_MAX}) -

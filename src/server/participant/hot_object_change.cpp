@@ -22,6 +22,17 @@ DirectoryDelta get_directory_delta(const ShardObjectStore& objects,
   return delta;
 }
 
+void merge_change(const ShardObjectStore& objects, proto::FileType type,
+                  const proto::ObjectChange& change, proto::Status& status) {
+  const proto::Version& version = change.status().version();
+  advance_version(status, version.session_id(), version.sequence());
+  if (type == proto::FILE_TYPE_DIRECTORY) {
+    merge_directory_delta(get_directory_delta(objects, change), status);
+  } else {
+    merge_time_updates(change.status(), status);
+  }
+}
+
 }  // namespace
 
 bool is_hot_object_change(const ShardTables& tables, const proto::ObjectChange& change) {
@@ -38,14 +49,14 @@ proto::ObjectChange rebase_hot_object_change(const ShardTables& tables,
   *rebased.mutable_expected_version() = record.status().version();
   *rebased.mutable_entries() = change.entries();
   rebased.set_allocated_status(record.release_status());
-  const proto::Version& version = change.status().version();
-  advance_version(*rebased.mutable_status(), version.session_id(), version.sequence());
-  if (record.access().type() == proto::FILE_TYPE_DIRECTORY) {
-    merge_directory_delta(get_directory_delta(tables.objects, change), *rebased.mutable_status());
-  } else {
-    merge_time_updates(change.status(), *rebased.mutable_status());
-  }
+  merge_change(tables.objects, record.access().type(), change, *rebased.mutable_status());
   return rebased;
+}
+
+void merge_into_later_snapshots(ShardTables& tables, const proto::ObjectChange& change) {
+  tables.versions.update_later_versions(change.inode_id(), [&](proto::Object& record) {
+    merge_change(tables.objects, record.access().type(), change, *record.mutable_status());
+  });
 }
 
 }  // namespace epochfs::server

@@ -14,4 +14,8 @@ namespace epochfs::server {
 [[nodiscard]] proto::ObjectChange rebase_hot_object_change(const ShardTables& tables,
                                                            const proto::ObjectChange& change);
 
+// Precedes the application of `change`. The snapshots that must contain it may have saved the
+// directory's status already, for a change that they exclude.
+void merge_into_later_snapshots(ShardTables& tables, const proto::ObjectChange& change);
+
 }  // namespace epochfs::server

@@ -52,7 +52,8 @@ Space OrphanCollector::destroy_object(InodeId inode_id, const proto::Object& rec
 }
 
 void OrphanCollector::schedule_step() {
-  if (!unchecked_keys_.is_empty() || tables_.blocks.may_have_garbage()) {
+  if (!unchecked_keys_.is_empty() || tables_.blocks.may_have_garbage() ||
+      tables_.snapshots.find_deleted_snapshot() != 0) {
     ledger_.set_erasure_pending(true);
     steps_.schedule_step();
   }
@@ -80,6 +81,8 @@ void OrphanCollector::run_step() {
   Space cost = destroy_unleased_orphans();
   cost += tables_.blocks.erase_garbage(kBlocksPerStep);
   ledger_.update_usage({}, cost);
+  tables_.versions.erase_deleted_snapshots(kBlocksPerStep);
+  tables_.snapshots.store_changes(ledger_);
   ledger_.set_erasure_pending(false);
   schedule_step();
 }

@@ -12,8 +12,8 @@
 namespace epochfs::server {
 
 // Destroys the objects that have no parent and no lease on their access key, and erases garbage
-// blocks. It works in bounded steps, each after the commit of the previous one, so that mass
-// deletion does not stall the shard.
+// blocks and deleted snapshots. It works in bounded steps, each after the commit of the previous
+// one, so that mass deletion does not stall the shard.
 class OrphanCollector {
  public:
   OrphanCollector(ShardContext& context, SpaceLedger& ledger, ShardTables& tables);

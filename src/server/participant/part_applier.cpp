@@ -36,6 +36,7 @@ class Slice {
     }
     if (!cursor_.has_attributes && is_hot_object_change(tables_, change)) {
       PROBE("participant.hot_object_change");
+      merge_into_later_snapshots(tables_, change);
       change = rebase_hot_object_change(tables_, change);
     }
     if (!cursor_.has_attributes && !change.has_expected_version()) {
@@ -218,6 +219,7 @@ void PartApplier::create_root_directory(const proto::ClusterMap& cluster_map,
 bool PartApplier::apply_slice(SessionId session_id, proto::ChangeSet& part, PartCursor& cursor,
                               const SliceLimits& limits) {
   Slice slice(context_, tables_, orphans_, cursor, limits);
+  tables_.versions.set_part_number(part.snapshot_number());
   auto& changes = *part.mutable_objects();
   auto change = std::partition_point(changes.begin(), changes.end(), [&](const auto& element) {
     return element.inode_id() < cursor.inode_id;
@@ -232,6 +234,8 @@ bool PartApplier::apply_slice(SessionId session_id, proto::ChangeSet& part, Part
       break;
     }
   }
+  tables_.versions.set_part_number(std::nullopt);
+  tables_.snapshots.store_changes(ledger_);
   // The grant keeps covering the remaining slices, so no other session can take their space.
   const bool is_finished = change == changes.end();
   const Space remaining_charge = get_part_charge(part) - cursor.consumed_charge;

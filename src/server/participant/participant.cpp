@@ -14,11 +14,18 @@
 #include "server/participant/path_report.h"
 #include "server/participant/request_form.h"
 #include "server/participant/session_progress.h"
+#include "server/snapshot/snapshot_reader.h"
+#include "server/snapshot/snapshot_service.h"
 
 namespace epochfs::server {
 namespace {
 
 constexpr Duration kRepairPollInterval = std::chrono::milliseconds(50);
+
+proto::PeerReply make_read_failure(const Error& error) {
+  return make_shard_request_failure(
+      {error.code == storage::kDamageErrorCode ? std::errc::io_error : error.code, error.message});
+}
 
 class ShardParticipant final : public Participant {
  public:
@@ -33,7 +40,8 @@ class ShardParticipant final : public Participant {
         applier_(context, tables_, ledger, orphans_),
         leases_(context, tables_, orphans_,
                 [this](SessionId session_id) { end_session(session_id); }),
-        locks_(context, tables_) {
+        locks_(context, tables_),
+        snapshots_(context, ledger, tables_.snapshots, [this] { orphans_.schedule_step(); }) {
     if (shard_id_ == kRootShardId) {
       applier_.create_root_directory(context.get_cluster_map(),
                                      context.get_runtime().get_wall_time_ns());
@@ -136,7 +144,9 @@ class ShardParticipant final : public Participant {
       return true;
     }
     PartCursor next_cursor = cursor.value_or(PartCursor{.last_sequence = part.last_sequence()});
-    if (!applier_.apply_slice(session_id, part, next_cursor, limits)) {
+    const bool is_finished = applier_.apply_slice(session_id, part, next_cursor, limits);
+    snapshots_.get_space().refill_headroom();
+    if (!is_finished) {
       write_part_cursor(records_, session_id, next_cursor);
       return false;
     }
@@ -168,6 +178,8 @@ class ShardParticipant final : public Participant {
 
   void end_lock_retention(SessionId session_id) override { locks_.end_retention(session_id); }
 
+  [[nodiscard]] SnapshotService& get_snapshots() override { return snapshots_; }
+
   [[nodiscard]] std::vector<proto::Blocker> list_blockers() const override {
     return leases_.list_blockers();
   }
@@ -178,6 +190,10 @@ class ShardParticipant final : public Participant {
 
  private:
   void handle_block_request(const proto::RelayedRequest& relayed, PeerResponder responder) {
+    if (relayed.request().read_blocks().snapshot_number() != 0) {
+      finish_block_request(relayed, std::move(responder), read_blocks_of_snapshot(relayed));
+      return;
+    }
     if (!CredentialRights(relayed.credential()).is_restricted()) {
       finish_block_request(relayed, std::move(responder), read_blocks(relayed, nullptr));
       return;
@@ -218,6 +234,20 @@ class ShardParticipant final : public Participant {
            record.status().change_time_ns() == request.committed_change_time_ns();
   }
 
+  [[nodiscard]] proto::PeerReply read_blocks_of_snapshot(
+      const proto::RelayedRequest& relayed) const {
+    if (!relayed.credential().may_act_as_root()) {
+      return make_read_failure({std::errc::operation_not_permitted, "only root reads snapshots"});
+    }
+    auto blocks = read_snapshot_blocks(tables_.snapshots, relayed.request().read_blocks());
+    if (!blocks) {
+      return make_read_failure(blocks.error());
+    }
+    proto::PeerReply reply;
+    *reply.mutable_shard()->mutable_read_blocks() = *std::move(blocks);
+    return reply;
+  }
+
   // `paths` is null for a credential that may act as root.
   [[nodiscard]] proto::PeerReply read_blocks(const proto::RelayedRequest& relayed,
                                              const PathCheck* paths) {
@@ -245,9 +275,7 @@ class ShardParticipant final : public Participant {
       } else if (const auto result = (request.omits_data() ? read_block_lengths : read_file_blocks)(
                      tables_.blocks, record, range, blocks, total_bytes);
                  !result) {
-        const auto& [code, message] = result.error();
-        return make_shard_request_failure(
-            {code == storage::kDamageErrorCode ? std::errc::io_error : code, message});
+        return make_read_failure(result.error());
       } else if (!request.omits_data()) {
         apply_block_format(context_, request.format(), range.inode_id(), record.status(),
                            first_index, blocks);
@@ -271,6 +299,7 @@ class ShardParticipant final : public Participant {
   PartApplier applier_;
   LeaseService leases_;
   LockService locks_;
+  SnapshotService snapshots_;
   Lifetime lifetime_;
 };
 

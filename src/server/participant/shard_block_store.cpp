@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/probe.h"
+#include "server/participant/block_values.h"
 #include "server/participant/record_format.h"
 
 namespace epochfs::server {
@@ -40,23 +41,28 @@ std::string ShardBlockStore::read_block(InodeId inode_id, uint64_t block_index) 
 Result<void> ShardBlockStore::visit_blocks(InodeId inode_id, uint64_t begin_index,
                                            uint64_t end_index, BlockVisitor visitor) const {
   Result<std::string> block;
-  for (bool is_continued = true; is_continued && begin_index < end_index;) {
-    const BlockRun skipped = garbage_.find_overlap(inode_id, {begin_index, end_index})
-                                 .value_or(BlockRun{end_index, end_index});
-    records_.scan_range(encode_block_header_key(inode_id, begin_index),
-                        encode_block_header_key(inode_id, skipped.begin),
-                        [&](std::string_view key, std::string_view value) {
-                          const uint64_t index = decode_block_index(key);
-                          const BlockHeader header =
-                              require_well_formed(decode_block_header(value));
-                          block = merge_block(inode_id, index, header, DamagePolicy::kReturnError);
-                          is_continued = block && visitor(index, *block);
-                          return is_continued;
-                        });
-    begin_index = skipped.end;
-  }
+  visit_headers(inode_id, {begin_index, end_index}, [&](const StoredBlock& stored) {
+    block = merge_block(inode_id, stored.block_index, stored.header, DamagePolicy::kReturnError);
+    return block && visitor(stored.block_index, *block);
+  });
   RETURN_IF_ERROR(block);
   return {};
+}
+
+void ShardBlockStore::visit_headers(InodeId inode_id, BlockRun run,
+                                    absl::FunctionRef<bool(StoredBlock)> visitor) const {
+  for (bool is_continued = true; is_continued && run.begin < run.end;) {
+    const BlockRun skipped =
+        garbage_.find_overlap(inode_id, run).value_or(BlockRun{run.end, run.end});
+    records_.scan_range(encode_block_header_key(inode_id, run.begin),
+                        encode_block_header_key(inode_id, skipped.begin),
+                        [&](std::string_view key, std::string_view value) {
+                          is_continued =
+                              visitor(require_well_formed(decode_stored_block(key, value)));
+                          return is_continued;
+                        });
+    run.begin = skipped.end;
+  }
 }
 
 UsageChange ShardBlockStore::write_range(InodeId inode_id, uint64_t file_offset, std::string data,
@@ -71,9 +77,10 @@ UsageChange ShardBlockStore::write_range(InodeId inode_id, uint64_t file_offset,
     garbage_.remove_run(inode_id, run);
   }
   const BlockHeader old_header = read_header(inode_id, block_index);
-  BlockHeader header{.length_bytes = std::max(old_header.length_bytes, offset + data.size()),
-                     .patch_count = old_header.patch_count + 1,
-                     .patch_bytes = old_header.patch_bytes + kPatchOverheadBytes + data.size()};
+  const BlockHeader header{
+      .length_bytes = std::max(old_header.length_bytes, offset + data.size()),
+      .patch_count = old_header.patch_count + 1,
+      .patch_bytes = old_header.patch_bytes + kPatchOverheadBytes + data.size()};
   const bool fits_budget =
       may_patch && header.patch_bytes <= header.length_bytes / kPatchBudgetDivisor;
   Result<std::string> block;
@@ -81,20 +88,28 @@ UsageChange ShardBlockStore::write_range(InodeId inode_id, uint64_t file_offset,
     block = merge_block(inode_id, block_index, old_header,
                         may_patch ? DamagePolicy::kReturnError : DamagePolicy::kRestartProcess);
   }
+  StoredBlock stored{inode_id, block_index, header};
   if (fits_budget || !block) {
     PROBE("participant.block_patched");
-    records_.put_record(encode_block_patch_key(inode_id, block_index, old_header.patch_count),
-                        encode_block_patch(offset, data));
+    stored.header.value_ids = old_header.value_ids;
+    // The default key for the content of a new block may belong to a snapshot or a clone.
+    if (old_header.length_bytes == 0 && has_block_value(records_, stored.get_value_key(0))) {
+      store_block_value(records_, stored, 0, {});
+    }
+    store_block_value(records_, stored, header.patch_count, encode_block_patch(offset, data));
   } else {
     if (data.size() < header.length_bytes) {
       overwrite_bytes(*block, offset, data);
       data = std::move(*block);
     }
-    erase_patches(inode_id, block_index, old_header);
-    records_.put_record(encode_block_content_key(inode_id, block_index), std::move(data));
-    header = {.length_bytes = header.length_bytes};
+    if (old_header.length_bytes != 0) {
+      preserve_block(inode_id, block_index);
+      release_block_values(records_, {inode_id, block_index, old_header});
+    }
+    stored.header = {.length_bytes = header.length_bytes};
+    store_block_value(records_, stored, 0, std::move(data));
   }
-  records_.put_record(encode_block_header_key(inode_id, block_index), encode_block_header(header));
+  write_header(stored);
   usage.removed += get_block_cost(old_header.length_bytes);
   usage.added = get_block_cost(header.length_bytes);
   return usage;
@@ -102,21 +117,45 @@ UsageChange ShardBlockStore::write_range(InodeId inode_id, uint64_t file_offset,
 
 bool ShardBlockStore::shorten_damaged_block(InodeId inode_id, uint64_t block_index,
                                             uint64_t length_bytes) {
-  BlockHeader header = read_header(inode_id, block_index);
+  StoredBlock stored{inode_id, block_index, read_header(inode_id, block_index)};
+  BlockHeader& header = stored.header;
   if (garbage_.contains_block(inode_id, block_index) ||
       merge_block(inode_id, block_index, header, DamagePolicy::kReturnError)) {
     return false;
   }
   if (length_bytes < header.length_bytes) {
     PROBE("participant.damaged_block_shortened");
-    records_.put_record(encode_block_patch_key(inode_id, block_index, header.patch_count++),
-                        encode_block_patch(length_bytes, {}));
     header.length_bytes = length_bytes;
     header.patch_bytes += kPatchOverheadBytes;
-    records_.put_record(encode_block_header_key(inode_id, block_index),
-                        encode_block_header(header));
+    store_block_value(records_, stored, ++header.patch_count, encode_block_patch(length_bytes, {}));
+    write_header(stored);
   }
   return true;
+}
+
+void ShardBlockStore::preserve_block(InodeId inode_id, uint64_t block_index) {
+  const std::string key = encode_block_header_key(inode_id, block_index);
+  if (std::optional<std::string> value = records_.get_value(key)) {
+    records_.put_record(key, *std::move(value));
+  }
+}
+
+std::optional<StoredBlock> ShardBlockStore::find_next_block(InodeId inode_id,
+                                                            uint64_t first_index) const {
+  std::optional<StoredBlock> next;
+  visit_headers(inode_id, {first_index, UINT64_MAX}, [&](StoredBlock block) {
+    next = std::move(block);
+    return false;
+  });
+  return next;
+}
+
+Space ShardBlockStore::share_block(InodeId inode_id, StoredBlock source) {
+  retain_block_values(records_, source);
+  source.list_value_ids();
+  source.inode_id = inode_id;
+  write_header(source);
+  return get_block_cost(source.header.length_bytes);
 }
 
 Space ShardBlockStore::discard_blocks(InodeId inode_id, const BlockRun& run) {
@@ -168,11 +207,9 @@ Result<std::string> ShardBlockStore::merge_block(InodeId inode_id, uint64_t bloc
   return block;
 }
 
-void ShardBlockStore::erase_patches(InodeId inode_id, uint64_t block_index,
-                                    const BlockHeader& header) {
-  for (uint64_t patch_index = 0; patch_index < header.patch_count; ++patch_index) {
-    records_.erase_record(encode_block_patch_key(inode_id, block_index, patch_index));
-  }
+void ShardBlockStore::write_header(const StoredBlock& block) {
+  records_.put_record(encode_block_header_key(block.inode_id, block.block_index),
+                      encode_block_header(block.header));
 }
 
 ShardBlockStore::ErasedBlocks ShardBlockStore::erase_blocks(InodeId inode_id, const BlockRun& run,
@@ -194,8 +231,7 @@ ShardBlockStore::ErasedBlocks ShardBlockStore::erase_blocks(InodeId inode_id, co
                       });
   for (const auto& [block_index, header] : headers) {
     records_.erase_record(encode_block_header_key(inode_id, block_index));
-    records_.erase_record(encode_block_content_key(inode_id, block_index));
-    erase_patches(inode_id, block_index, header);
+    release_block_values(records_, {inode_id, block_index, header});
   }
   return erased;
 }

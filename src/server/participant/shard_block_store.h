@@ -49,6 +49,12 @@ class ShardBlockStore {
   // If the block's content is damaged, shortens it to `length_bytes` with a patch and returns true.
   [[nodiscard]] bool shorten_damaged_block(InodeId inode_id, uint64_t block_index,
                                            uint64_t length_bytes);
+  // Rewrites the header unchanged, so that a snapshot saves it as for an overwrite.
+  void preserve_block(InodeId inode_id, uint64_t block_index);
+  [[nodiscard]] std::optional<StoredBlock> find_next_block(InodeId inode_id,
+                                                           uint64_t first_index) const;
+  // Gives a new file the values of `source`, at the same index. Returns the cost.
+  [[nodiscard]] Space share_block(InodeId inode_id, StoredBlock source);
   // Turns `run` into holes. Returns the cost of the blocks that it erases at once.
   // It absorbs the garbage runs within `run`, so first repeat join_garbage until that is false.
   [[nodiscard]] Space discard_blocks(InodeId inode_id, const BlockRun& run);
@@ -71,13 +77,15 @@ class ShardBlockStore {
     Space cost;
   };
 
+  void visit_headers(InodeId inode_id, BlockRun run,
+                     absl::FunctionRef<bool(StoredBlock)> visitor) const;
   // These do not distinguish garbage.
   [[nodiscard]] BlockHeader read_header(InodeId inode_id, uint64_t block_index) const;
   // Fails only for damage.
   [[nodiscard]] Result<std::string> merge_block(InodeId inode_id, uint64_t block_index,
                                                 const BlockHeader& header,
                                                 DamagePolicy policy) const;
-  void erase_patches(InodeId inode_id, uint64_t block_index, const BlockHeader& header);
+  void write_header(const StoredBlock& block);
   ErasedBlocks erase_blocks(InodeId inode_id, const BlockRun& run, uint64_t count_limit);
 
   storage::RecordStore& records_;

@@ -6,6 +6,7 @@
 #include "server/participant/marker_set.h"
 #include "server/participant/shard_block_store.h"
 #include "server/participant/shard_object_store.h"
+#include "server/snapshot/versioned_record_store.h"
 
 namespace epochfs::server {
 
@@ -14,13 +15,17 @@ struct ShardTables {
   ShardTables(storage::RecordStore& records, ShardId shard_id,
               const LeaseTableOptions& lease_options)
       : inode_ids(records, shard_id),
-        objects(records),
-        blocks(records),
+        snapshots(records),
+        versions(records, snapshots),
+        objects(versions),
+        blocks(versions),
         former_ancestors(records),
         leases(records, lease_options),
         hot_objects(records, RecordPrefix::kHotObject) {}
 
   InodeIdAllocator inode_ids;  // First, because it checks the format version.
+  SnapshotState snapshots;
+  VersionedRecordStore versions;
   ShardObjectStore objects;
   ShardBlockStore blocks;
   FormerAncestorStore former_ancestors;

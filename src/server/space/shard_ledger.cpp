@@ -318,11 +318,12 @@ void ShardLedger::escalate_waiters() {
     } else if (is_obtainable || waiter->exchange_number == 0) {
       waiter->exchange_number = pool_.request_exchange();
       ++waiter;
-    } else if (waiter->reclaimed == Reclaimed::kGrants) {
+    } else if (waiter->reclaimed == Reclaimed::kGrants && !shortage_handler_(waiter->session_id)) {
       PROBE("space.request_refused");
       refuse_or_overdraw(*waiter);
       waiter = waiters_.erase(waiter);
     } else {
+      waiter->reclaimed = std::min(waiter->reclaimed, Reclaimed::kAllowances);
       least_reclaimed = std::min(least_reclaimed, waiter->reclaimed);
       ++waiter;
     }

@@ -28,6 +28,11 @@ class ShardLedger final : public SpaceLedger {
   // Makes all shards return their unused grants and allowances. `on_progress` runs after each
   // answer.
   void reclaim_idle_space(const Task& on_progress);
+  // `handler` precedes the refusal of a session's request. If it returns true, space is about to be
+  // freed, and the request waits for a further reclaim.
+  void set_shortage_handler(std::function<bool(SessionId)> handler) {
+    shortage_handler_ = std::move(handler);
+  }
   // `capacity_bytes` is indexed by server_id, and 0 where the capacity is unknown.
   void report_server_limits(const std::vector<uint64_t>& capacity_bytes,
                             const DiskState& fullest_disk);
@@ -88,6 +93,7 @@ class ShardLedger final : public SpaceLedger {
   PoolClient pool_;
   SpaceReclaimer reclaimer_;
   DiskLimit disk_limit_;
+  std::function<bool(SessionId)> shortage_handler_ = [](SessionId) { return false; };
   // What each session may still overdraw at OVERDRAFT_EXHAUSTED.
   std::map<SessionId, Space> overdraft_credits_;
   std::list<Waiter> waiters_;  // In order of arrival.

@@ -112,7 +112,12 @@ void InvariantMonitor::observe_delivery(const Transmission& transmission) {
   // ETIMEDOUT is how a lagging replica answers the polling of fsck.
   const proto::Message& message = transmission.message;
   const int error_number = message.failure().error_number();
+  const bool is_snapshot_error =
+      options_.has_snapshots &&
+      (error_number == ENOSPC || error_number == EOPNOTSUPP || error_number == ESTALE) &&
+      message.failure().message().find("snapshot") != std::string::npos;
   const bool is_refusal = message.has_failure() && error_number != ETIMEDOUT &&
+                          !is_snapshot_error &&
                           !(error_number == EACCES && options_.is_denial_permitted);
   if (result_ && (is_refusal || message.commit_reply().has_rejection())) {
     record_result(

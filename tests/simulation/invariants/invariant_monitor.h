@@ -23,6 +23,9 @@ struct InvariantOptions {
   // A shard may deny the lease request of a restricted credential for an object that was unlinked
   // meanwhile. The reference model checks that no call fails because of that.
   bool is_denial_permitted = false;
+  // A snapshot may be refused for lack of space or before an upgrade, and may be read after its
+  // end.
+  bool has_snapshots = false;
 };
 
 // Watches every message and task of a cluster, and keeps the first violation of an invariant. It

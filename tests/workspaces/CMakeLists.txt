@@ -1,0 +1,1 @@
+epochfs_add_test(workspaces epochfs_simulated_cluster)
