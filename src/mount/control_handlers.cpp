@@ -70,6 +70,7 @@ void handle_status(const std::vector<std::string>& subdirectory_names, fuse::Fus
         json report = encode_status(status, inspection, names, includes_paths);
         report["kernel"] = {{"inode_count", adapter.get_coherence().get_inodes().get_inode_count()},
                             {"name_count", adapter.get_coherence().get_inodes().get_name_count()},
+                            {"transport", adapter.get_channel().get_ring() ? "io_uring" : "device"},
                             {"request_counts", adapter.get_channel().get_request_counts()}};
         if (inspection.symlink && inspection.symlink->name_index >= root_index) {
           report["redirected_path"] =

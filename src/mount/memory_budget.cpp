@@ -34,6 +34,7 @@ MemoryBudget divide_memory_limit(uint64_t limit_bytes, uint32_t max_thread_count
       (limit_bytes - kIdleBytes -
        (budget.worker_count + budget.bulk_thread_count) * kBytesPerThread) /
       100;
+  budget.worker_bytes = budget.worker_count * kBytesPerThread;
   budget.client_bytes = kClientPercent * percent_bytes;
   budget.kernel_name_count = kKernelCachePercent * percent_bytes / kBytesPerKernelName;
   return budget;

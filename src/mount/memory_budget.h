@@ -16,6 +16,7 @@ struct MemoryBudget {
   uint32_t bulk_thread_count = 0;  // Threads that compress and encrypt.
   // Each blocked writer holds one request, and an epoch may exceed its size by one.
   uint32_t max_write_bytes = 0;
+  uint64_t worker_bytes = 0;  // For the workers, or for FUSE over io_uring in their place.
   uint64_t client_bytes = 0;
   uint64_t kernel_name_count = 0;  // See InodeTable.
 };

@@ -32,6 +32,16 @@ Result<SyncMode> parse_sync_mode(std::string_view value) {
   return make_error(std::errc::invalid_argument, "expected auto, relay, always or ignore");
 }
 
+Result<fuse::Transport> parse_transport(std::string_view value) {
+  if (value == "auto") {
+    return fuse::Transport::kAutomatic;
+  }
+  if (value != "io_uring" && value != "device") {
+    return make_error(std::errc::invalid_argument, "expected auto, io_uring or device");
+  }
+  return value == "device" ? fuse::Transport::kDevice : fuse::Transport::kRing;
+}
+
 Result<bool> parse_switch(std::string_view value) {
   if (value != "on" && value != "off") {
     return make_error(std::errc::invalid_argument, "expected on or off");
@@ -78,6 +88,8 @@ Result<void> apply_option(const std::string& option, MountOptions& options) {
     ASSIGN_OR_RETURN(options.fold_duration, config::parse_duration(value));
   } else if (name == "entry_timeout") {
     RETURN_IF_ERROR(config::parse_duration(value));  // Accepted for the mount lines of 0.2.0.
+  } else if (name == "transport") {
+    ASSIGN_OR_RETURN(options.transport, parse_transport(value));
   } else if (name == "busy_poll") {
     ASSIGN_OR_RETURN(options.busy_poll_duration, config::parse_duration(value));
   } else if (name == "idle") {
@@ -113,11 +125,14 @@ const char* const kMountOptionsHelp = R"(Mount options (-o):
   fold_time=DURATION       How long epochs wait to be folded (default: 5s)
   idle=on|off              Whether an unused mount lets the servers revoke its read leases
                            if it becomes unreachable (default: on)
-  busy_poll=DURATION       How long a thread polls for the next request (default: 1ms,
+  transport=auto|io_uring|device
+                           How requests reach the daemon. auto is io_uring if the kernel has
+                           enabled it (default: $EPOCHFS_TRANSPORT, or else device)
+  busy_poll=DURATION       How long a thread polls the device for a request (default: 1ms,
                            or 0 with fewer than 4 CPUs)
   local_replies=on|off     Whether idle-priority threads wake callers on their own CPUs.
-                           Needs busy_poll (default: on)
-  workers=COUNT            Limit on the threads that serve the kernel (default: half of the
+                           On the device it needs busy_poll (default: on)
+  workers=COUNT            Limit on the threads that read the device (default: half of the
                            CPUs, at most 8)
   connect_timeout=DURATION How long to wait for the first session (default: 60s)
   allow_other              Admit all local users
@@ -125,6 +140,14 @@ const char* const kMountOptionsHelp = R"(Mount options (-o):
 
 Result<MountOptions> parse_mount_options(const std::vector<std::string>& lists) {
   MountOptions options;
+  if (const char* value = secure_getenv("EPOCHFS_TRANSPORT")) {
+    const Result<fuse::Transport> transport = parse_transport(value);
+    if (!transport) {
+      return make_error(transport.error().code, "EPOCHFS_TRANSPORT={:?}: {}", value,
+                        transport.error().message);
+    }
+    options.transport = *transport;
+  }
   for (const std::string& list : lists) {
     const std::vector<std::string> elements = absl::StrSplit(list, ',', absl::SkipEmpty());
     for (const std::string& option : elements) {

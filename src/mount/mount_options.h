@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "fuse/transport/transport.h"
 
 namespace epochfs::mount {
 
@@ -33,8 +34,11 @@ struct MountOptions {
   std::optional<uint64_t> disk_cache_bytes;
   std::optional<Duration> fold_duration;
   bool may_become_idle = true;  // See ClientOptions::session_idle_timeout.
+  // kAutomatic shortens a saturated call from about 170 to 20 us. It becomes the default once all
+  // tests pass with it. See journal/ring-transport.md.
+  fuse::Transport transport = fuse::Transport::kDevice;
   std::optional<Duration> busy_poll_duration;
-  bool has_local_replies = true;  // See ReplyWriters.
+  bool has_local_replies = true;  // See FuseChannelOptions.
   std::optional<uint32_t> worker_count;
   Duration connect_timeout = std::chrono::seconds(60);
   bool admits_all_users = false;

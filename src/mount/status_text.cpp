@@ -247,6 +247,9 @@ std::string format_status(const json& status) {
                                       format_size(cache, "memory_bytes")));
   text += format_row("WAN", fmt::format("{} sent, {} received", format_size(wan, "sent_bytes"),
                                         format_size(wan, "received_bytes")));
+  if (const json kernel = status.value("kernel", json::object()); kernel.contains("transport")) {
+    text += format_row("Transport", get_text(kernel, "transport"));
+  }
   text += format_waits(status);
   text += format_holders(status);
   if (!status.at("includes_paths").get<bool>()) {

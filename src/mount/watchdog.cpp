@@ -16,6 +16,8 @@
 #include <string_view>
 
 #include "base/file_descriptor.h"
+#include "fuse/transport/notifications.h"
+#include "fuse/transport/ring_transport.h"
 #include "mount/connection_files.h"
 
 namespace epochfs::mount {
@@ -25,7 +27,7 @@ constexpr int kParentDeathSignal = SIGUSR1;
 constexpr Duration kCoreDumpPollInterval = std::chrono::seconds(1);
 
 // The last thread to exit frees the memory and closes the files of the process. On a busy CPU that
-// is a SCHED_IDLE thread of fuse::ReplyWriters, which would need minutes.
+// is a SCHED_IDLE thread, which would need minutes.
 void reset_idle_policies(pid_t daemon_id) {
   std::array<char, 32> path{};
   fmt::format_to(path.data(), "/proc/{}/task", daemon_id);
@@ -59,7 +61,7 @@ bool is_dumping_core(int status_descriptor) {
 // Follows the fork of a process with threads, so it makes only async-signal-safe calls. The kernel
 // sends the parent death signal when the forking thread exits, even if other threads cannot.
 [[noreturn]] void watch_daemon(pid_t daemon_id, int abort_descriptor, int status_descriptor,
-                               int device_descriptor, fuse::PageExpiry& page_expiry) {
+                               const fuse::FuseChannel& channel, fuse::PageExpiry& page_expiry) {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
@@ -70,7 +72,7 @@ bool is_dumping_core(int status_descriptor) {
   std::ignore = chdir("/");
   dup2(status_descriptor, STDIN_FILENO);
   dup2(abort_descriptor, STDOUT_FILENO);
-  dup2(device_descriptor, STDERR_FILENO);
+  dup2(fuse_session_fd(channel.get_session()), STDERR_FILENO);
   close_range(STDERR_FILENO + 1, UINT32_MAX, 0);
   while (getppid() == daemon_id && !is_dumping_core(STDIN_FILENO)) {
     const timespec timeout = absl::ToTimespec(absl::FromChrono(
@@ -81,14 +83,20 @@ bool is_dumping_core(int status_descriptor) {
     }
   }
   reset_idle_policies(daemon_id);
-  page_expiry.drop_all_pages(STDERR_FILENO);
+  page_expiry.drop_all_pages(STDERR_FILENO, [&](uint64_t file_node_id) {
+    if (const fuse::RingTransport* ring = channel.get_ring()) {
+      ring->fail_abandoned_requests(STDERR_FILENO, file_node_id);
+    } else {
+      fuse::fail_pending_requests(STDERR_FILENO);
+    }
+  });
   _exit(write(STDOUT_FILENO, "1", 1) == 1 ? 0 : 1);
 }
 
 }  // namespace
 
 Result<std::unique_ptr<Watchdog>> Watchdog::start(const system::MountEntry& mount,
-                                                  int device_descriptor,
+                                                  const fuse::FuseChannel& channel,
                                                   fuse::PageExpiry& page_expiry) {
   ASSIGN_OR_RETURN(const FileDescriptor abort_file, open_connection_file(mount, "abort", O_WRONLY));
   const FileDescriptor status_file(open("/proc/self/status", O_RDONLY | O_CLOEXEC));
@@ -98,7 +106,7 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(const system::MountEntry& moun
     return make_system_error("cannot start the watchdog");
   }
   if (process_id == 0) {
-    watch_daemon(daemon_id, abort_file.get(), status_file.get(), device_descriptor, page_expiry);
+    watch_daemon(daemon_id, abort_file.get(), status_file.get(), channel, page_expiry);
   }
   return std::unique_ptr<Watchdog>(new Watchdog(process_id));
 }

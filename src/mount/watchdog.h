@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/result.h"
+#include "fuse/transport/fuse_channel.h"
 #include "fuse/transport/page_expiry.h"
 #include "system/mount_table.h"
 
@@ -21,7 +22,7 @@ class Watchdog {
  public:
   // Must be called from the main thread. Needs root, or fusectl at /sys/fs/fuse/connections.
   [[nodiscard]] static Result<std::unique_ptr<Watchdog>> start(const system::MountEntry& mount,
-                                                               int device_descriptor,
+                                                               const fuse::FuseChannel& channel,
                                                                fuse::PageExpiry& page_expiry);
   Watchdog(const Watchdog&) = delete;
   Watchdog& operator=(const Watchdog&) = delete;

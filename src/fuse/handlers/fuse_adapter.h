@@ -36,6 +36,7 @@ struct OpenFile {
   uint64_t node_id = 0;
   pid_t opener_thread_id = 0;
   bool may_change_file = false;  // Otherwise its close saves nothing.
+  bool may_unlock_soon = false;  // It has had a FLUSH, so a RELEASE that unlocks may be in transit.
   // The offset of its descriptor after its last append, if that had an outdated size.
   std::optional<uint64_t> wrong_offset;
 };

@@ -11,6 +11,7 @@
 
 #include "fuse/handlers/control_ioctl.h"
 #include "fuse/handlers/handlers.h"
+#include "fuse/transport/ring_transport.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -118,13 +119,26 @@ class SizeConfirmingLocker {
   bool was_granted_ = false;
 };
 
+// close(2) does not wait for the RELEASE that removes a lock, and that may be in another ring.
+bool may_have_passed_release(FuseAdapter& adapter, const client::FileLock& lock) {
+  const auto conflict = adapter.get_client().find_local_conflict(lock);
+  return conflict && adapter.find_open_file(conflict->file_handle)
+                         .map([](const OpenFile* file) { return file->may_unlock_soon; })
+                         .value_or(true);
+}
+
 void run_lock_request(fuse_req_t handle, const client::FileLock& lock, client::LockAction action) {
   FuseAdapter& adapter = get_adapter(handle);
   const FuseRequestPointer lock_request = adapter.make_request(
       handle,
-      [&adapter, lock, action, locker = SizeConfirmingLocker()](
+      [&adapter, lock, action, locker = SizeConfirmingLocker(),
+       unchecked_ring = adapter.get_channel().get_ring()](
           FuseRequest& request, client::Operation& operation) mutable -> Result<void> {
         RETURN_IF_ERROR(adapter.find_open_file(lock.file_handle));
+        if (const RingTransport* ring = std::exchange(unchecked_ring, nullptr);
+            ring != nullptr && may_have_passed_release(adapter, lock)) {
+          return adapter.repeat_after_work(request, [ring] { ring->wait_for_queued_requests(); });
+        }
         if (action == client::LockAction::kWait && lock.target.family == proto::LOCK_FAMILY_FCNTL) {
           RETURN_IF_ERROR(check_no_deadlock(request, lock));
         }

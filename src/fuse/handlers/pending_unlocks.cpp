@@ -63,6 +63,9 @@ void run_when_releasable(fuse_req_t handle, InodeId inode_id, const fuse_file_in
     adapter.get_process_checks().get_prober().run_after_closes(inode_id, reply);
     return;
   }
+  if (const Result<OpenFile*> file = adapter.find_open_file(info.fh)) {
+    (*file)->may_unlock_soon = true;
+  }
   const FuseRequestPointer flush =
       adapter.make_request(handle, [&adapter, reply](FuseRequest&, client::Operation&) {
         adapter.get_runtime().post_task(reply);

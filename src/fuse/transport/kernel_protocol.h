@@ -7,13 +7,13 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
 
 #include "base/units.h"
 #include "fuse/transport/libfuse.h"
-#include "fuse/transport/reply_writers.h"
 
 // The parts of the FUSE wire protocol that libfuse 3.14 does not expose.
 
@@ -39,39 +39,45 @@ void negotiate_capabilities(void* context, fuse_conn_info* connection);
 
 // Whether `request` is an INIT that offers shared mappings of direct handles, which are accepted.
 [[nodiscard]] bool offers_direct_mappings(const char* request);
+// Whether that INIT offers FUSE over io_uring.
+[[nodiscard]] bool offers_ring(const char* request);
+// Adds the flags that libfuse does not know to its reply.
+void add_init_flags(const char* request, bool accepts_ring, std::string& reply);
 
 // Returns "other" for rare and unknown opcodes.
 [[nodiscard]] const char* get_opcode_name(uint32_t opcode);
 
 // Writes one complete message.
-void write_reply(int device_descriptor, std::string_view reply);
+void write_parts(int device_descriptor, std::span<const iovec> parts);
 
 // One request that libfuse dispatches, and the replies that are made meanwhile.
 class DispatchScope {
  public:
-  // `buffer` holds a request, and has kRequestBufferBytes of capacity. `replies` is empty.
+  // `buffer` holds a request, and has a capacity of at least a page. `replies` is empty.
   DispatchScope(int device_descriptor, char* buffer, std::string& replies)
       : device_descriptor_(device_descriptor), buffer_(buffer), replies_(replies) {}
 
   // Runs `function`, and buffers the replies that the calling thread makes in it.
   void collect_replies(absl::FunctionRef<void()> function);
-  // Writes and clears them. `reply_writers` is optional.
-  void write_replies(ReplyWriters* reply_writers);
+  // Passes each of them to `write_reply`, and clears them.
+  void write_replies(
+      absl::FunctionRef<void(pid_t waiting_thread_id, std::string_view)> write_reply);
 
   // Turns a SYNCFS or DESTROY into an FSYNCDIR, and FUSE_ROOT_ID into `root_id`. Gives a SETXATTR
   // the layout that libfuse expects. Returns the size of the request.
   size_t translate_request(uint64_t root_id);
+  [[nodiscard]] char* get_request() const { return buffer_; }
   [[nodiscard]] uint32_t get_opcode() const;
-  // Fails the request with ENOTCONN, unless it takes no reply.
-  void refuse_request();
+  // Fails the request, unless it takes no reply.
+  void fail_request(std::errc code);
 
   // Whether the request of this thread's scope has a flag that asks to clear set-id bits.
   [[nodiscard]] static bool has_clear_set_id_flag();
   // That request must be a SETLK or SETLKW.
   [[nodiscard]] static uint32_t get_locking_process_id();
-  // The write function of every session. It never reports an error, because a failed reply or
-  // notification means only that the kernel no longer has the request or inode.
-  static ssize_t write_message(int descriptor, iovec* parts, int part_count, void* context);
+  // Returns false for a notification, and if this thread has no scope for that device.
+  [[nodiscard]] static bool try_to_buffer_reply(int device_descriptor,
+                                                std::span<const iovec> parts);
 
  private:
   int device_descriptor_;

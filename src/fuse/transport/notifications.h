@@ -27,6 +27,8 @@ void send_entry_invalidation(int device_descriptor, InodeId parent_id, const std
 
 // Drops the unused dentries of the inodes. Returns false before Linux 6.18.
 bool send_prune_notification(int device_descriptor, std::span<const InodeId> inode_ids);
+// Over io_uring, each `reply_id` must be even, and differ from the ids of all requests.
+inline constexpr uint64_t kFirstRetrievalId = uint64_t{1} << 62U;
 // On success, the kernel has queued a NOTIFY_REPLY with the cached data of `range`.
 bool send_retrieve_notification(int device_descriptor, uint64_t reply_id, InodeId inode_id,
                                 const ByteRange& range);

@@ -100,11 +100,23 @@ Duration PageExpiry::drop_expired_pages(int device_descriptor) {
   return continue_invalidation(device_descriptor) ? kBlockedFileTimeout : kDeadlinePollInterval;
 }
 
-void PageExpiry::drop_all_pages(int device_descriptor) {
+void PageExpiry::drop_all_pages(int device_descriptor,
+                                absl::FunctionRef<void(uint64_t)> fail_requests) {
+  // The kernel may have closed a file and evicted its inode, so each call gets the next one.
+  const uint32_t slot_count = state_->slot_count;
+  auto find_next_file = [&, index = 0U]() mutable -> InodeId {
+    for (uint32_t count = 0; count < slot_count; ++count) {
+      index = (index + 1) % slot_count;
+      if (state_->inode_ids[index] != 0 && state_->passes[index] != Pass::kDirectories) {
+        return state_->inode_ids[index];
+      }
+    }
+    return 0;
+  };
   state_->next_index = observed_index_ = 0;
   for (Duration idle_time{}; idle_time < kBlockedChildTimeout; idle_time += kBlockedFileTimeout) {
     // A blocked child would keep the connection open for ever if this process were killed.
-    fail_pending_requests(device_descriptor);
+    fail_requests(find_next_file());
     if (state_->next_index != observed_index_) {
       idle_time = {};
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <memory>
@@ -37,7 +38,8 @@ class PageExpiry {
   [[nodiscard]] Duration drop_expired_pages(int device_descriptor);
   // For the same process, after the daemon has died. Returns once the invalidation of each file has
   // ended or is blocked. The abort of the connection completes a blocked one. Async-signal-safe.
-  void drop_all_pages(int device_descriptor);
+  // It repeatedly calls `fail_requests` with the node id of any open file, or 0.
+  void drop_all_pages(int device_descriptor, absl::FunctionRef<void(uint64_t)> fail_requests);
 
  private:
   struct SharedState;

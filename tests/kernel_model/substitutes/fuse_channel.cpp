@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "fuse/transport/ring_transport.h"
 #include "kernel_model/linux/fuse_connection.h"
 
 namespace epochfs::fuse {
