@@ -30,7 +30,8 @@ const std::map<std::string, NamedScenario>& get_scenarios() {
       {"memory-pressure", {scenario::run_memory_pressure}},
       {"replay-storm", {scenario::run_replay_storm, true}},
       {"shared-directory", {scenario::run_shared_directory}},
-      {"shared-parent", {scenario::run_shared_parent, true}}};
+      {"shared-parent", {scenario::run_shared_parent, true}},
+      {"shared-tree", {scenario::run_shared_tree}}};
   return scenarios;
 }
 
@@ -145,6 +146,11 @@ void add_scenario_options(CLI::App& command, scenario::ScenarioOptions& options)
                      "fleet: mutations per second of all clients together (default: unlimited)");
   add_duration_option(command, "--kill-after", options.kill_delay,
                       "fleet: kill a server of the local cluster after this time");
+  add_duration_option(command, "--fault-duration", options.fault_duration,
+                      "shared-tree: how long the faults last")
+      ->default_str("40s");
+  command.add_option("--cut-site", options.cut_site_name,
+                     "shared-tree: the site that is cut (default: the last of a local cluster)");
   command.add_flag("--restart-all", options.restarts_all_servers,
                    "replay-storm: restart every server of the local cluster");
   command.add_flag("--remove-files", options.removes_files,

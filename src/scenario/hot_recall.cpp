@@ -155,9 +155,13 @@ Result<void> run_hot_recall(const ScenarioContext& context, ScenarioReport& repo
   };
   const bool has_holder = kFarthestClientIndex % context.machines.get_machine_count() ==
                           context.machines.get_machine_index();
-  RETURN_IF_ERROR(has_holder ? run_with_temporary_mount(context.cluster, kFarthestClientIndex,
-                                                        kHolderOptions, measure_recall)
-                             : measure_recall({}));
+  if (has_holder) {
+    ASSIGN_OR_RETURN(const auto holder, TemporaryMount::start_mount(
+                                            context.cluster, kFarthestClientIndex, kHolderOptions));
+    RETURN_IF_ERROR(measure_recall(holder->get_path()));
+  } else {
+    RETURN_IF_ERROR(measure_recall({}));
+  }
   return context.run_clients(
       1, [&](LoadClient& client, uint32_t) { return recall.verify_files(client); });
 }

@@ -23,6 +23,8 @@ struct ScenarioOptions {
   uint64_t mutations_per_second = 0;
   Duration kill_delay{};
   Duration baseline_duration = std::chrono::seconds(5);
+  Duration fault_duration = std::chrono::seconds(40);
+  std::string cut_site_name;
   bool restarts_all_servers = false;
   bool removes_files = false;
   bool has_waiting_writers = false;
@@ -73,6 +75,7 @@ Result<void> run_memory_pressure(const ScenarioContext& context, ScenarioReport&
 Result<void> run_replay_storm(const ScenarioContext& context, ScenarioReport& report);
 Result<void> run_shared_directory(const ScenarioContext& context, ScenarioReport& report);
 Result<void> run_shared_parent(const ScenarioContext& context, ScenarioReport& report);
+Result<void> run_shared_tree(const ScenarioContext& context, ScenarioReport& report);
 
 // Runs `scenario` and then fsck, and sets the report's `verified` field.
 Result<void> run_scenario(Scenario scenario, const ScenarioOptions& options,

@@ -1,5 +1,7 @@
 #include "scenario/temporary_mount.h"
 
+#include <spdlog/spdlog.h>
+
 #include <csignal>
 #include <cstdlib>
 
@@ -56,9 +58,9 @@ Result<void> wait_for_mount(const local_cluster::Process& daemon, const fs::path
 
 }  // namespace
 
-Result<void> run_with_temporary_mount(const TargetCluster& cluster, uint32_t client_index,
-                                      const std::string& options,
-                                      const std::function<Result<void>(const fs::path&)>& body) {
+Result<std::unique_ptr<TemporaryMount>> TemporaryMount::start_mount(const TargetCluster& cluster,
+                                                                    uint32_t client_index,
+                                                                    const std::string& options) {
   std::string name = fs::temp_directory_path() / "epochfs-mount.XXXXXX";
   if (mkdtemp(name.data()) == nullptr) {
     return make_system_error(fmt::format("cannot create {:?}", name));
@@ -66,18 +68,25 @@ Result<void> run_with_temporary_mount(const TargetCluster& cluster, uint32_t cli
   const fs::path directory = fs::canonical(name);
   fs::create_directory(directory / "mnt");
   ASSIGN_OR_RETURN(
-      const local_cluster::Process daemon,
+      local_cluster::Process daemon,
       local_cluster::Process::spawn(make_mount_command(cluster, client_index, options, directory),
                                     directory / "log"));
-  Result<void> result =
-      wait_for_mount(daemon, directory).and_then([&] { return body(directory / "mnt"); });
-  daemon.send_signal(SIGTERM);
-  if (!daemon.wait_for_exit(kDaemonTimeout)) {
-    daemon.send_signal(SIGKILL);
+  std::unique_ptr<TemporaryMount> mount(new TemporaryMount(directory, std::move(daemon)));
+  RETURN_IF_ERROR(wait_for_mount(mount->daemon_, directory));
+  return mount;
+}
+
+TemporaryMount::~TemporaryMount() {
+  daemon_.send_signal(SIGTERM);
+  if (!daemon_.wait_for_exit(kDaemonTimeout)) {
+    daemon_.send_signal(SIGKILL);
   }
-  RETURN_IF_ERROR(system::detach_mount(directory / "mnt"));
-  fs::remove_all(directory);
-  return result;
+  if (const Result<void> result = system::detach_mount(get_path()); !result) {
+    spdlog::warn("{}", result.error().message);
+    return;
+  }
+  std::error_code ignored_error;
+  fs::remove_all(directory_, ignored_error);
 }
 
 }  // namespace epochfs::scenario

@@ -42,6 +42,13 @@ def test_fleet_survives_a_killed_server():
     assert report["live_max_ms"] >= 30
 
 
+def test_shared_tree_reads_current_headers_during_faults():
+    report = run_scenario("shared-tree", "--clients", 4, "--fault-duration", "2s")
+    assert report["mounts"] == 4 and report["edits"] > 0
+    for kind in "unrelated", "related", "behind_related", "failed_mount":
+        assert report[f"{kind}_calls"] > 0
+
+
 @pytest.mark.parametrize("flags", [[], ["--restart-all"]])
 def test_replay_storm_commits_the_pending_operations(flags):
     report = run_scenario("replay-storm", "--clients", 4, "--operations", 2000, *flags)
