@@ -110,6 +110,10 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 - [A stock system under QEMU](stock-system.md)
 - [The duration of test.sh](test-time.md)
 
+## File data
+
+- [Packs: large blocks outside Raft](packs.md)
+
 ## Measurements
 
 - [The baseline](baseline.md)

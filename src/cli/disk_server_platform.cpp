@@ -12,6 +12,7 @@
 #include "model/cluster_map.h"
 #include "storage/disk_budget.h"
 #include "storage/file.h"
+#include "storage/file_pack_store.h"
 #include "storage/periodic_thread.h"
 
 namespace epochfs::cli {
@@ -101,6 +102,8 @@ Result<server::ServerPlatform::Storage> DiskServerPlatform::open_storage(
   ASSIGN_OR_RETURN(std::unique_ptr<storage::StorageDirectory> directory,
                    storage::open_storage_directory(get_runtime(options.shard_id), storage_options));
   RETURN_IF_ERROR(config::store_replica_map(storage_options.path, options.cluster_map));
+  ASSIGN_OR_RETURN(options.pack_store,
+                   storage::open_file_pack_store(storage_options.path / "packs"));
   options.replica.has_retired_files = directory->has_retired_files();
   const Storage storage{directory->get_log(), directory->get_store()};
   collector_ = {};

@@ -54,6 +54,11 @@ class Participant {
   [[nodiscard]] virtual bool apply_slice(SessionId session_id, proto::ChangeSet& part,
                                          const SliceLimits& limits) = 0;
 
+  // See ShardBlockStore.
+  [[nodiscard]] virtual bool merge_packed_block(InodeId inode_id, uint64_t block_index,
+                                                const proto::PackReference& reference,
+                                                std::string content) = 0;
+
   virtual void revoke_leases(const proto::RevokeRequest& request) = 0;
   // Frees the session's leases, waiters and grant.
   virtual void end_session(SessionId session_id) = 0;

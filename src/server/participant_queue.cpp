@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "server/packs/part_packer.h"
 
 namespace epochfs::server {
 namespace {
@@ -38,11 +39,16 @@ void ParticipantQueue::validate_part(SessionId session_id,
     state->reply = state->validation->validate_slice(limits_.record_count);
     return state->reply.has_value();
   };
-  add_job(
-      session_id,
-      {run_slice,
-       [state, on_validated = std::move(on_validated)] { on_validated(*std::move(state->reply)); }},
-      start);
+  add_job(session_id,
+          {run_slice,
+           [this, session_id, state, on_validated = std::move(on_validated)] {
+             if (PackContext* const packs = context_.find_pack_context()) {
+               pack_part(*packs, session_id, state->part, *std::move(state->reply), on_validated);
+             } else {
+               on_validated(*std::move(state->reply));
+             }
+           }},
+          start);
 }
 
 void ParticipantQueue::apply_part(SessionId session_id, proto::ChangeSet part, Start start,

@@ -16,6 +16,10 @@ enum class RecordPrefix : char {
   kFormerAncestor = 'N',  // See FormerAncestorStore.
   kOrphan = 'n',          // Objects without a parent.
 
+  kPack = 'A',           // The slots and copies of each pack.
+  kPackReference = 'B',  // The slot of each packed content, by the content's key.
+  kPackIndex = 'C',      // See PackIndex.
+
   kParticipant = 'p',  // Watermarks of the sessions that use the shard.
   kSession = 's',      // Sessions whose home is the shard.
   kOutcome = 'e',      // Committed sequences of ended sessions.
@@ -66,6 +70,9 @@ constexpr bool is_record_prefix(char byte) {
     case RecordPrefix::kSecret:
     case RecordPrefix::kFormerAncestor:
     case RecordPrefix::kOrphan:
+    case RecordPrefix::kPack:
+    case RecordPrefix::kPackReference:
+    case RecordPrefix::kPackIndex:
     case RecordPrefix::kLeaseSegment:
     case RecordPrefix::kLeaseExtent:
     case RecordPrefix::kEndedLeases:

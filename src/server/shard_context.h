@@ -12,6 +12,8 @@
 
 namespace epochfs::server {
 
+struct PackContext;
+
 // A generation is the term followed by a counter of this many bits.
 inline constexpr unsigned kGenerationCounterBits = 40;
 
@@ -41,6 +43,8 @@ class ShardContext {
   [[nodiscard]] virtual const proto::ClusterMap& get_cluster_map() const = 0;
   [[nodiscard]] virtual ShardId get_shard_id() const = 0;
   [[nodiscard]] virtual uint64_t get_term() const = 0;
+  // Null while the term starts, and for a shard without a pack store.
+  [[nodiscard]] virtual PackContext* find_pack_context() { return nullptr; }
 
   // Runs `task`, in order of registration, once all earlier writes are committed and a quorum has
   // confirmed this term since the call. Writes are replicated even without such a call.

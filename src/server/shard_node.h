@@ -17,8 +17,10 @@
 #include "runtime/runtime.h"
 #include "server/committed_batch.h"
 #include "server/leases/lease_table_options.h"
+#include "server/packs/pack_options.h"
 #include "storage/append_log.h"
 #include "storage/key_value_store.h"
+#include "storage/pack_store.h"
 
 namespace epochfs::server {
 
@@ -50,6 +52,8 @@ struct ShardNodeOptions {
   // above that size is staged.
   int slice_record_count = 16384;
   LeaseTableOptions leases;
+  PackOptions packs{};
+  std::shared_ptr<storage::PackStore> pack_store{};  // Set by ServerPlatform::open_storage.
   raft::ReplicaOptions replica;  // The node sets its `shard_id`, `server_id` and `placement`.
   // Lets the simulator compute what each snapshot must hold. May be null.
   std::function<void(const CommittedBatch&)> on_batch_committed;

@@ -99,6 +99,12 @@ Result<void> File::allocate_blocks(uint64_t size_bytes) const {
   return check_call(::fallocate(descriptor_, 0, 0, static_cast<off_t>(size_bytes)), "fallocate");
 }
 
+Result<void> File::punch_hole(uint64_t offset, uint64_t size_bytes) const {
+  return check_call(::fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                static_cast<off_t>(offset), static_cast<off_t>(size_bytes)),
+                    "fallocate");
+}
+
 Result<void> File::write_back_range(uint64_t offset, uint64_t size_bytes) const {
   return check_call(
       ::sync_file_range(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size_bytes),

@@ -40,6 +40,7 @@ class File {
   [[nodiscard]] Result<void> write_range(uint64_t offset, std::string_view bytes) const;
   [[nodiscard]] Result<void> truncate_to(uint64_t size_bytes) const;
   [[nodiscard]] Result<void> allocate_blocks(uint64_t size_bytes) const;
+  [[nodiscard]] Result<void> punch_hole(uint64_t offset, uint64_t size_bytes) const;
   // Waits until the disk has accepted the range. That does not make it durable.
   [[nodiscard]] Result<void> write_back_range(uint64_t offset, uint64_t size_bytes) const;
   [[nodiscard]] Result<void> sync_data() const;

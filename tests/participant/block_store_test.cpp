@@ -17,8 +17,8 @@ using Blocks = std::map<uint64_t, std::string>;  // By block index.
 Blocks read_blocks(const ShardBlockStore& store, InodeId inode_id, const BlockRun& run) {
   Blocks blocks;
   EXPECT_TRUE(
-      store.visit_blocks(inode_id, run.begin, run.end, [&](uint64_t index, std::string_view data) {
-        blocks.emplace(index, data);
+      store.visit_blocks(inode_id, run.begin, run.end, [&](const proto::Block& block, uint64_t) {
+        blocks.emplace(block.block_index(), block.data());
         return true;
       }));
   return blocks;

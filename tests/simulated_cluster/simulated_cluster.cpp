@@ -201,6 +201,7 @@ void SimulatedCluster::add_server() {
           .cache_bytes = options_.shard_cache_bytes,
           .slice_record_count = options_.slice_record_count,
           .leases = options_.lease_table_options,
+          .packs = options_.pack_options,
           .replica = options_.replica_options,
           .on_batch_committed = options_.on_batch_committed});
   hosts_[address] = &servers_.back();

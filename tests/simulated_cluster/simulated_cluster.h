@@ -45,6 +45,7 @@ struct SimulatedClusterOptions {
   // Small, so that every test splits, evicts and merges segments.
   server::LeaseTableOptions lease_table_options = {
       .segment_run_count = 16, .cache_bytes = 64 * kKiB, .step_segment_count = 4};
+  server::PackOptions pack_options;
   raft::ReplicaOptions replica_options;  // Without the ids.
   edge::EdgeNodeOptions edge_options;
   uint64_t office_cache_bytes = 0;  // Per edge, on the real disk.

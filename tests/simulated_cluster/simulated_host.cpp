@@ -96,7 +96,9 @@ SimulatedHost::Disk SimulatedHost::back_up_disk() {
   Disk disk = disk_;
   for (auto& [service_id, service_disk] : disk.services) {
     service_disk.log.simulate_power_loss(world_.get_random().draw_number());
-    service_disk.store.simulate_power_loss(world_.get_random().draw_number());
+    const uint64_t seed = world_.get_random().draw_number();
+    service_disk.store.simulate_power_loss(seed);
+    service_disk.packs.simulate_power_loss(seed);
   }
   return disk;
 }
@@ -148,10 +150,12 @@ bool SimulatedHost::has_storage(ShardId shard_id) const {
 Result<server::ServerPlatform::Storage> SimulatedHost::open_storage(
     server::ShardNodeOptions& options) {
   const HostedService& service = open_service(options.shard_id);
+  options.pack_store = service.packs;
   return Storage{*service.log, *service.store};
 }
 
 Result<void> SimulatedHost::erase_storage(ShardId shard_id) {
+  services_.at(shard_id).packs->detach_disk();
   services_.erase(shard_id);
   disk_.services.erase(shard_id);
   return {};
@@ -178,7 +182,8 @@ HostedService& SimulatedHost::open_service(uint32_t service_id) {
   return services_[service_id] = {std::make_unique<MemoryAppendLog>(process, disk.log, log_options_,
                                                                     &process.get_work_meter()),
                                   std::make_unique<MemoryKeyValueStore>(
-                                      disk.store, &process.get_work_meter(), restart_process)};
+                                      disk.store, &process.get_work_meter(), restart_process),
+                                  std::make_shared<MemoryPackStore>(disk.packs)};
 }
 
 }  // namespace epochfs

@@ -13,6 +13,7 @@
 #include "shared_cache/cache_service.h"
 #include "support/memory_append_log.h"
 #include "support/memory_key_value_store.h"
+#include "support/memory_pack_store.h"
 #include "support/simulated_world.h"
 
 namespace epochfs {
@@ -21,6 +22,7 @@ namespace epochfs {
 struct HostedService {
   std::unique_ptr<MemoryAppendLog> log;
   std::unique_ptr<MemoryKeyValueStore> store;
+  std::shared_ptr<MemoryPackStore> packs;
 };
 
 // A server or an edge with its disk. Its services fail together.
@@ -29,6 +31,7 @@ class SimulatedHost final : private server::ServerPlatform {
   struct ServiceDisk {
     MemoryLogDisk log;
     MemoryStoreDisk store;
+    MemoryPackDisk packs;
   };
   struct Disk {
     std::map<uint32_t, ServiceDisk> services;  // By service id.

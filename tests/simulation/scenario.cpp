@@ -134,6 +134,11 @@ SimulatedClusterOptions draw_cluster_options(SeededRandom& random) {
   replica.entry_cache_bytes = draw_one_of(random, {4 * kKiB, 32 * kMiB});
   replica.flush_interval_bytes = draw_one_of(random, {2 * kKiB, 32 * kKiB, 64 * kMiB});
   replica.max_log_bytes = 8 * replica.flush_interval_bytes;
+  // No random draw, which would change the scenarios of the recorded seeds.
+  options.pack_options = {.is_enabled = true,
+                          .min_pack_bytes = 1,
+                          .max_slot_count = 1 + (options.seed % 3),
+                          .migration_interval = milliseconds(500)};
   options.log_options.max_sync_latency = milliseconds(draw_one_of(random, {1, 2, 20}));
   options.lan_link.jitter = microseconds(draw_one_of(random, {50, 500, 5000}));
   options.wan_link.latency = milliseconds(draw_one_of(random, {1, 20, 20, 30}));

@@ -16,6 +16,7 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(500);
 constexpr int kMaxLeaderPollCount = 40;
 constexpr int kMaxReplicaPollCount = 6;
 constexpr int kMaxAttemptCount = 3;
+constexpr int kMaxPackDamageCount = 100;  // For each server.
 
 }  // namespace
 
@@ -62,6 +63,42 @@ void ShardCheck::request_digests(const proto::ReplicaCheckReply& start_reply) {
     replicas_[index].server_id = link_options_.servers.member_ids[index];
     send_request(replicas_[index], index == 0);
   }
+  verify_packs(start_reply.next_pack_id());
+}
+
+void ShardCheck::verify_packs(uint64_t first_pack_id) {
+  if (first_pack_id == 0) {
+    leader_.link.reset();
+    return;
+  }
+  if (leader_.link == nullptr) {
+    leader_.link = std::make_unique<ShardLink>(runtime_, link_options_);
+  }
+  leader_.unreachable_count = 0;
+  proto::Message request;
+  request.mutable_start_check()->set_first_pack_id(first_pack_id);
+  leader_.link->send_request(
+      std::move(request), Channel::kControl, [this](const proto::Message& message) {
+        if (!message.has_replica_check_reply()) {
+          leader_.error = get_reply_error(message).message;
+        }
+        const proto::ReplicaCheckReply& reply = message.replica_check_reply();
+        for (const proto::PackDamage& damage : reply.pack_damage()) {
+          if (++pack_damage_counts_[damage.server_id()] <= kMaxPackDamageCount) {
+            add_damage(damage.server_id(), fmt::format("the data of inode_id={} at offset={}",
+                                                       damage.inode_id(), damage.offset()));
+          }
+        }
+        unverified_server_ids_.insert(reply.unverified_server_ids().begin(),
+                                      reply.unverified_server_ids().end());
+        verify_packs(reply.next_pack_id());
+        continue_check();
+      });
+}
+
+void ShardCheck::add_damage(ServerId server_id, const std::string& description) {
+  damage_.insert(fmt::format("shard_id={}: the replica on server_id={} is damaged in {}",
+                             link_options_.shard_id, server_id, description));
 }
 
 void ShardCheck::send_request(Replica& replica, bool includes_records) {
@@ -85,8 +122,7 @@ void ShardCheck::receive_reply(Replica& replica, bool includes_records, proto::M
   replica.link.reset();
   for (const std::string& damage : reply.replica_check_reply().damage()) {
     replica.is_damaged = true;
-    damage_.insert(fmt::format("shard_id={}: the replica on server_id={} is damaged in {}",
-                               link_options_.shard_id, replica.server_id, damage));
+    add_damage(replica.server_id, damage);
   }
   if (!reply.has_replica_check_reply()) {
     replica.error = get_reply_error(reply).message;
@@ -168,6 +204,10 @@ Result<void> ShardCheck::collect_findings(CheckReport& report,
     return make_error(std::errc::io_error, "cannot check shard_id={}: {}", shard_id,
                       replicas_.empty() ? leader_.error : replicas_.front().error);
   }
+  if (!leader_.error.empty()) {
+    return make_error(std::errc::io_error, "cannot check the packs of shard_id={}: {}", shard_id,
+                      leader_.error);
+  }
   report.object_count += findings_->object_count();
   report.used += decode_space(findings_->used());
   for (const std::string& defect : findings_->defects()) {
@@ -186,6 +226,11 @@ Result<void> ShardCheck::collect_findings(CheckReport& report,
           fmt::format("shard_id={}: the replica on server_id={} was not compared: {}", shard_id,
                       replica.server_id, replica.error));
       continue;
+    }
+    if (unverified_server_ids_.contains(replica.server_id)) {
+      report.warnings.push_back(
+          fmt::format("shard_id={}: some packs on server_id={} were not verified", shard_id,
+                      replica.server_id));
     }
     ++report.compared_replica_count;
     if (replica.digest !=

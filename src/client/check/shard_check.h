@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -47,6 +48,8 @@ class ShardCheck {
 
   void start_check();
   void request_digests(const proto::ReplicaCheckReply& start_reply);
+  void verify_packs(uint64_t first_pack_id);
+  void add_damage(ServerId server_id, const std::string& description);
   void send_request(Replica& replica, bool includes_records);
   void receive_reply(Replica& replica, bool includes_records, proto::Message reply);
   void add_findings(proto::ReplicaCheckReply findings);
@@ -64,6 +67,8 @@ class ShardCheck {
   std::vector<Replica> replicas_;
   std::optional<proto::ReplicaCheckReply> findings_;
   std::set<std::string> damage_;
+  std::set<ServerId> unverified_server_ids_;  // Of some of their packs.
+  std::map<ServerId, int> pack_damage_counts_;
   LinkSummary link_summary_;
   uint64_t received_link_count_ = 0;
   Timer timer_;

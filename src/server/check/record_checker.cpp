@@ -12,7 +12,9 @@
 #include "proto/peer.pb.h"
 #include "server/check/defect_list.h"
 #include "server/check/link_checker.h"
+#include "server/check/pack_checker.h"
 #include "server/coordinator/outbox_records.h"
+#include "server/packs/pack_records.h"
 #include "server/participant/block_records.h"
 #include "server/participant/block_values.h"
 #include "server/participant/garbage_runs.h"
@@ -58,6 +60,7 @@ class RecordChecker {
     }
     links_.finish_check(report_, /*has_partial_parts=*/!partial_inode_ids_.empty());
     check_snapshots();
+    check_pack_records(*records_, report_);
     check_space();
     return std::move(report_);
   }
@@ -289,10 +292,12 @@ class RecordChecker {
       add_defect(report_, "the records use {} bytes and {} inodes, but the counters say {} and {}",
                  used_.bytes, used_.inodes, recorded.bytes, recorded.inodes);
     }
+    // An overwrite needs no grant, even if it moves a block from a pack to the store.
+    const Space saved{load_pack_totals(*records_).value_or(proto::PackTotals()).max_saved_bytes()};
     // The root directory exists before the shard has borrowed anything.
     const Space allowance = get_maximum(
         accounts.get_borrowed_total() - accounts.get_returned_total(), get_object_cost({}));
-    if (const Space promised = recorded + accounts.get_granted_space();
+    if (const Space promised = recorded - saved + accounts.get_granted_space();
         partial_inode_ids_.empty() &&
         !(allowance + Space{accounts.get_overdraft_bytes()}).covers(promised)) {
       add_defect(report_,

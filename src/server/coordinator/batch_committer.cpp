@@ -9,6 +9,7 @@
 #include "model/change_set_summary.h"
 #include "model/wire_fields.h"
 #include "server/coordinator/flow_control.h"
+#include "server/packs/part_packer.h"
 #include "server/snapshot/snapshot_service.h"
 
 namespace epochfs::server {
@@ -55,8 +56,7 @@ std::optional<Result<void>> BatchCommitter::commit_batch(proto::ChangeSet batch,
   ASSIGN_OR_RETURN(BatchParts parts, split_batch(std::move(batch), cluster_map.shards_size()));
   parts_ = std::make_shared<BatchParts>(std::move(parts));
   const ParticipantQueue& queue = session_.leader.get_participant_queue();
-  needs_staging_ = size_bytes > std::max(queue.get_limits().written_bytes, kMaxImmediateBytes) &&
-                   !parts_->empty() && has_sliced_format(cluster_map);
+  const PackContext* const packs = session_.leader.find_pack_context();
   if (Result<void> result = start_cycle_check(); !result) {
     reset_batch();
     return result;
@@ -64,7 +64,8 @@ std::optional<Result<void>> BatchCommitter::commit_batch(proto::ChangeSet batch,
   for (const auto& [shard_id, part] : *parts_) {
     if (shard_id != session_.leader.get_shard_id()) {
       request_validation(shard_id, part);
-    } else if (needs_staging_ || !queue.is_idle(session_.get_session_id()) ||
+    } else if (needs_staging() || (packs != nullptr && should_pack_part(*packs, part)) ||
+               !queue.is_idle(session_.get_session_id()) ||
                count_part_records(part) > queue.get_limits().record_count) {
       start_home_validation(part);
     }
@@ -76,6 +77,12 @@ std::optional<Result<void>> BatchCommitter::commit_batch(proto::ChangeSet batch,
     on_done_ = std::move(on_done);
   }
   return result;
+}
+
+bool BatchCommitter::needs_staging() const {
+  return size_bytes_ > std::max(session_.leader.get_participant_queue().get_limits().written_bytes,
+                                kMaxImmediateBytes) &&
+         !parts_->empty() && has_sliced_format(session_.leader.get_cluster_map());
 }
 
 bool BatchCommitter::depends_on_leases(ShardId shard_id) const {
@@ -166,6 +173,7 @@ Result<void> BatchCommitter::add_validation(ShardId shard_id, const proto::Valid
   if (reply.has_rejection()) {
     return make_error(std::errc::invalid_argument, "shard_id={}: {}", shard_id, reply.rejection());
   }
+  size_bytes_ -= std::min(size_bytes_, replace_packed_writes(reply, parts_->at(shard_id)));
   entitlements_.add_part(reply);
   links_.add_imbalances(reply);
   // A mount of release 0.3.0 can write back pages after it has released their ancestors.
@@ -199,7 +207,7 @@ std::optional<Result<void>> BatchCommitter::validate_and_commit() {
   }
   RETURN_IF_ERROR(links_.check_all_links());
   RETURN_IF_ERROR(entitlements_.check_balance());
-  if (needs_staging_) {
+  if (needs_staging()) {
     start_staging();
     return std::nullopt;
   }

@@ -56,6 +56,7 @@ class BatchCommitter {
   Result<void> add_validation(ShardId shard_id, const proto::ValidateReply& reply);
   // Returns std::nullopt if the batch continues in later tasks.
   std::optional<Result<void>> validate_and_commit();
+  [[nodiscard]] bool needs_staging() const;
   void start_staging();
   void stage_next_chunk(uint64_t offset);
   void commit_parts();
@@ -77,7 +78,6 @@ class BatchCommitter {
   bool depends_on_ancestors_ = false;
   bool is_home_part_sliced_ = false;  // Its validation and the commit are separate tasks.
   bool is_home_validation_pending_ = false;
-  bool needs_staging_ = false;
   std::map<ShardId, std::string> unstaged_parts_;  // Each is a serialized BatchPart.
   Lifetime batch_lifetime_;
 };

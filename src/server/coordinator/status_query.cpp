@@ -44,6 +44,7 @@ StatusQuery::StatusQuery(ShardContext& context, const proto::ClusterStatusReques
 
 void StatusQuery::finish_query() {
   for (proto::ShardStatus& shard : *reply_.mutable_shards()) {
+    reply_.mutable_capacity()->set_bytes(reply_.capacity().bytes() + shard.saved_bytes());
     auto& blockers = *shard.mutable_blockers();
     blockers.erase(std::remove_if(blockers.begin(), blockers.end(),
                                   [&](const proto::Blocker& blocker) {

@@ -59,7 +59,7 @@ std::optional<SessionId> find_ordering_session_id(const proto::PeerRequest& requ
 
 LeaderTerm::LeaderTerm(Runtime& runtime, raft::Replica& replica,
                        const storage::KeyValueReader& store, const ShardNodeOptions& options,
-                       uint64_t term, Task on_peer_loss)
+                       uint64_t term, Task on_peer_loss, const PackTransport::Node& node)
     : runtime_(runtime),
       replica_(replica),
       options_(options),
@@ -81,6 +81,9 @@ LeaderTerm::LeaderTerm(Runtime& runtime, raft::Replica& replica,
           *this, *participant_, FlowControlOptions{.memory_bytes = options.cache_bytes / 2})) {
   ledger_->set_shortage_handler(std::bind_front(&SnapshotSpace::relieve_shortage,
                                                 &participant_->get_snapshots().get_space()));
+  packs_ = std::make_unique<PackService>(
+      *this, *participant_, node, std::bind_front(&raft::Replica::get_healthy_member_ids, &replica),
+      [this] { ledger_->update_usage({}, {}); });
   history_.start_term();
   offer_cluster_map(options_, cluster_map_);
   if (space_pool_ != nullptr) {
@@ -114,9 +117,18 @@ void LeaderTerm::adopt_cluster_map(const proto::ClusterMap& map) {
 
 bool LeaderTerm::is_open() const { return options_.shard_id < count_open_shards(cluster_map_); }
 
-void LeaderTerm::start_check(const proto::Credential& credential, const Requester& requester) {
+void LeaderTerm::start_check(const proto::StartCheckRequest& request,
+                             const proto::Credential& credential, const Requester& requester) {
   if (const Result<void> result = check_credential(credential); !result) {
     requester.send_failure(result.error());
+    return;
+  }
+  if (request.first_pack_id() != 0) {
+    packs_->check_packs(request.first_pack_id(), [this, requester](proto::ReplicaCheckReply reply) {
+      proto::Message message;
+      *message.mutable_replica_check_reply() = std::move(reply);
+      send_reply_after_commit(*this, requester, std::move(message));
+    });
     return;
   }
   // A repeated request must not repeat the id, or replicas could snapshot at different markers.
@@ -125,6 +137,7 @@ void LeaderTerm::start_check(const proto::Credential& credential, const Requeste
       CheckedStore::make_marker_batch(check_id), nullptr, [this, requester, check_id] {
         proto::Message message;
         message.mutable_replica_check_reply()->set_check_id(check_id);
+        message.mutable_replica_check_reply()->set_next_pack_id(packs_->has_had_packs() ? 1 : 0);
         *message.mutable_replica_check_reply()->mutable_cluster_map() = cluster_map_;
         send_reply_after_commit(*this, requester, std::move(message));
       });
@@ -321,9 +334,11 @@ void LeaderTerm::dispatch_peer_request(proto::PeerRequest request, PeerResponder
     replica_.confirm_healthy_members([this, request = std::move(request),
                                       responder = std::move(responder)](const auto& member_ids) {
       proto::PeerReply reply = execute_peer_request(request);
-      (reply.has_status() ? reply.mutable_status()->mutable_healthy_server_ids()
-                          : reply.mutable_shard_report()->mutable_healthy_server_ids())
-          ->Assign(member_ids.begin(), member_ids.end());
+      auto& healthy_ids =
+          *(reply.has_status() ? reply.mutable_status()->mutable_healthy_server_ids()
+                               : reply.mutable_shard_report()->mutable_healthy_server_ids());
+      healthy_ids.Assign(member_ids.begin(), member_ids.end());
+      packs_->remove_incomplete_servers(healthy_ids);
       responder(std::move(reply));
     });
   } else {
@@ -371,8 +386,9 @@ proto::PeerReply LeaderTerm::execute_peer_request(const proto::PeerRequest& requ
 proto::ShardReport LeaderTerm::make_report() const {
   proto::ShardReport report = replica_.make_report();
   report.set_map_version(cluster_map_.version());
-  report.set_used_bytes(ledger_->get_used_space().bytes);
+  report.set_used_bytes(ledger_->get_charged_space().bytes);
   coordinator_->add_session_counts(report);
+  packs_->update_report(report);
   return report;
 }
 
@@ -383,7 +399,9 @@ proto::ShardStatus LeaderTerm::get_status(const proto::ClusterStatusRequest& req
   for (const ServerId server_id : replica_.get_healthy_member_ids()) {
     status.add_healthy_server_ids(server_id);
   }
+  packs_->remove_incomplete_servers(*status.mutable_healthy_server_ids());
   *status.mutable_used() = encode_space(ledger_->get_used_space());
+  status.set_saved_bytes((ledger_->get_used_space() - ledger_->get_charged_space()).bytes);
   *status.mutable_granted() = encode_space(ledger_->get_granted_space());
   if (space_pool_ != nullptr) {
     *status.mutable_cluster_capacity() = encode_space(space_pool_->get_capacity());

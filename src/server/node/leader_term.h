@@ -13,6 +13,7 @@
 #include "server/node/peer_caller.h"
 #include "server/node/peer_fence.h"
 #include "server/node/shard_history.h"
+#include "server/packs/pack_service.h"
 #include "server/participant.h"
 #include "server/placement/placement_controller.h"
 #include "server/requester.h"
@@ -28,11 +29,13 @@ class LeaderTerm final : public LeaderContext {
  public:
   // All references must outlive this object. `on_peer_loss` is that of ShardHistory.
   LeaderTerm(Runtime& runtime, raft::Replica& replica, const storage::KeyValueReader& store,
-             const ShardNodeOptions& options, uint64_t term, Task on_peer_loss);
+             const ShardNodeOptions& options, uint64_t term, Task on_peer_loss,
+             const PackTransport::Node& node);
 
   void handle_client_message(proto::Message message, const proto::Credential& credential,
                              const Requester& requester);
-  void start_check(const proto::Credential& credential, const Requester& requester);
+  void start_check(const proto::StartCheckRequest& request, const proto::Credential& credential,
+                   const Requester& requester);
   // Has no effect unless `map` is newer. The shard stores it, so no later term uses an older one.
   void adopt_cluster_map(const proto::ClusterMap& map);
   // Whether the shard may be the home of sessions.
@@ -43,6 +46,7 @@ class LeaderTerm final : public LeaderContext {
                             const DiskState& fullest_disk);
   [[nodiscard]] proto::ShardStatus get_status(const proto::ClusterStatusRequest& request) const;
 
+  [[nodiscard]] PackService& get_packs() { return *packs_; }
   [[nodiscard]] const ShardHistory& get_history() const { return history_; }
 
   [[nodiscard]] Runtime& get_runtime() override { return runtime_; }
@@ -50,6 +54,9 @@ class LeaderTerm final : public LeaderContext {
   [[nodiscard]] const proto::ClusterMap& get_cluster_map() const override { return cluster_map_; }
   [[nodiscard]] ShardId get_shard_id() const override { return options_.shard_id; }
   [[nodiscard]] uint64_t get_term() const override { return term_; }
+  [[nodiscard]] PackContext* find_pack_context() override {
+    return packs_ != nullptr ? &packs_->get_context() : nullptr;
+  }
   void run_after_commit(Task task) override;
   void allow_proposal_split(uint64_t upcoming_bytes) override;
   [[nodiscard]] ParticipantQueue& get_participant_queue() override { return participant_queue_; }
@@ -94,6 +101,7 @@ class LeaderTerm final : public LeaderContext {
   PeerCaller peer_caller_;
   ShardHistory history_;
   PeerFence peer_fence_;
+  std::unique_ptr<PackService> packs_;
   std::unique_ptr<SpacePool> space_pool_;  // Only on the root shard.
   std::unique_ptr<ShardLedger> ledger_;
   std::unique_ptr<Participant> participant_;

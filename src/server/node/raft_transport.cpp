@@ -53,12 +53,12 @@ void RaftTransport::announce_cluster_map() {
   disputed_map_version_ = *options_.disputed_map_version;
   for (const auto& [key, connection] : connections_) {
     if (connection != nullptr) {
-      send_hello(*connection);
+      send_hello(*connection, disk_);
     }
   }
 }
 
-void RaftTransport::send_hello(Connection& connection) const {
+void RaftTransport::send_hello(Connection& connection, const std::optional<DiskState>& disk) const {
   proto::Message message;
   proto::ReplicaHello& hello = *message.mutable_replica_hello();
   hello.set_server_id(options_.server_id);
@@ -66,9 +66,9 @@ void RaftTransport::send_hello(Connection& connection) const {
   hello.set_max_format_version(kLatestFormatVersion);
   *hello.mutable_cluster_map() = options_.cluster_map;
   hello.set_disputed_map_version(disputed_map_version_);
-  if (disk_) {
-    hello.set_disk_headroom_bytes(disk_->headroom_bytes);
-    hello.set_is_freeing_disk_space(disk_->is_freeing_space);
+  if (disk) {
+    hello.set_disk_headroom_bytes(disk->headroom_bytes);
+    hello.set_is_freeing_disk_space(disk->is_freeing_space);
   }
   connection.send_message(std::move(message));
 }
@@ -93,7 +93,7 @@ Connection& RaftTransport::get_connection(ConnectionKey key) {
                receive_map(key.first, message.cluster_map());
              },
          .on_closed = [this, key](const Error&) { connections_[key].reset(); }});
-    send_hello(*connection);
+    send_hello(*connection, disk_);
   }
   return *connection;
 }

@@ -27,11 +27,14 @@ class RaftTransport {
   // Each tells the other replicas, now and on each new connection.
   void announce_disk_state(const DiskState& disk);
   void announce_cluster_map();
+  // Identifies this replica, so that the peer can refuse one of another history. It omits the
+  // disk's state, which would become outdated.
+  void send_identity(Connection& connection) const { send_hello(connection, std::nullopt); }
 
  private:
   using ConnectionKey = std::pair<ServerId, bool>;  // The destination, and whether it is bulk.
 
-  void send_hello(Connection& connection) const;
+  void send_hello(Connection& connection, const std::optional<DiskState>& disk) const;
   Connection& get_connection(ConnectionKey key);
   void receive_map(ServerId peer_id, const proto::ClusterMap& map);
 

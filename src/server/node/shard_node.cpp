@@ -32,8 +32,8 @@ constexpr Duration kDiskPollInterval = std::chrono::milliseconds(200);
 
 // Returns the only role that may send `message`. The coordinator refuses what no client may send.
 proto::Role get_required_role(const proto::Message& message) {
-  const bool is_server_message =
-      message.has_raft() || message.has_replica_hello() || message.has_peer_request();
+  const bool is_server_message = message.has_raft() || message.has_replica_hello() ||
+                                 message.has_peer_request() || message.has_pack_request();
   return is_server_message ? proto::ROLE_SERVER : proto::ROLE_CLIENT;
 }
 
@@ -170,7 +170,13 @@ class RoutingShardNode final : public ShardNode {
     return replica_->is_transferring_leadership();
   }
   [[nodiscard]] proto::StoreHealth get_store_health() const override {
-    return replica_->get_store_health();
+    proto::StoreHealth health = replica_->get_store_health();
+    // Only the leader knows of damaged packs.
+    if (term_ != nullptr) {
+      health.set_damaged_interval_count(health.damaged_interval_count() +
+                                        term_->get_packs().list_damaged_servers().size());
+    }
+    return health;
   }
 
   [[nodiscard]] std::optional<proto::ShardStatus> get_leader_status() const override {
@@ -196,8 +202,10 @@ class RoutingShardNode final : public ShardNode {
   };
 
   void start_term(uint64_t term) {
-    term_ = std::make_unique<LeaderTerm>(runtime_, *replica_, store_, options_, term,
-                                         [this] { close_client_connections(); });
+    term_ = std::make_unique<LeaderTerm>(
+        runtime_, *replica_, store_, options_, term, [this] { close_client_connections(); },
+        PackTransport::Node{options_, pack_holder_,
+                            std::bind_front(&RaftTransport::send_identity, &transport_)});
     term_->adopt_cluster_map(options_.cluster_map);
     report_server_limits();
   }
@@ -333,6 +341,8 @@ class RoutingShardNode final : public ShardNode {
       }
     } else if (message.has_replica_hello()) {
       handle_replica_hello(*inbound, message.replica_hello());
+    } else if (message.has_pack_request()) {
+      handle_pack_request(*inbound, std::move(*message.mutable_pack_request()), requester);
     } else if (message.has_history_check()) {
       inbound->client_position = message.history_check().position();
     } else if (message.has_lost_server_declaration()) {
@@ -359,11 +369,29 @@ class RoutingShardNode final : public ShardNode {
       if (message.has_peer_request()) {
         term_->handle_peer_message(std::move(*message.mutable_peer_request()), requester);
       } else if (message.has_start_check()) {
-        term_->start_check(credential, requester);
+        term_->start_check(message.start_check(), credential, requester);
       } else {
         term_->handle_client_message(std::move(message), credential, requester);
       }
     }
+  }
+
+  void handle_pack_request(const Inbound& inbound, proto::PackRequest request,
+                           const Requester& requester) {
+    if (!inbound.replica_server_id) {
+      requester.close_connection();
+      return;
+    }
+    pack_holder_.handle_request(std::make_shared<proto::PackRequest>(std::move(request)),
+                                [requester](Result<proto::PackReply> reply) {
+                                  if (!reply) {
+                                    requester.send_failure(reply.error());
+                                    return;
+                                  }
+                                  proto::Message message;
+                                  *message.mutable_pack_reply() = *std::move(reply);
+                                  requester.send_reply(std::move(message));
+                                });
   }
 
   // Starts the relay if `message` asks for one.
@@ -445,6 +473,9 @@ class RoutingShardNode final : public ShardNode {
     if (hello.server_id() < server_capacity_bytes_.size()) {
       server_capacity_bytes_[hello.server_id()] = hello.server_capacity_bytes();
     }
+    if (term_ != nullptr && !inbound.replica_server_id) {
+      term_->get_packs().handle_replica_connection(hello.server_id());
+    }
     inbound.replica_server_id = hello.server_id();
     if (hello.has_disk_headroom_bytes()) {
       inbound.disk = {.headroom_bytes = hello.disk_headroom_bytes(),
@@ -466,6 +497,7 @@ class RoutingShardNode final : public ShardNode {
   std::vector<uint64_t> server_capacity_bytes_;  // Indexed by server_id. 0 if unknown.
   DiskState disk_;
   RaftTransport transport_;
+  PackHolder pack_holder_{runtime_, options_};
   ClusterIdFilter cluster_filter_{options_};
   Timer disk_timer_;
   std::map<uint64_t, std::shared_ptr<Inbound>> connections_;

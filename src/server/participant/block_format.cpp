@@ -3,6 +3,7 @@
 #include "model/cluster_map.h"
 #include "model/data_version.h"
 #include "model/office_block.h"
+#include "proto/pack_records.pb.h"
 #include "server/record_key.h"
 #include "server/shard_secret.h"
 #include "shared_cache/cache_key.h"
@@ -31,11 +32,21 @@ void apply_block_format(ShardContext& context, proto::BlockFormat format, InodeI
   }
   for (int index = first_index; index < reply.blocks_size(); ++index) {
     proto::Block& block = *reply.mutable_blocks(index);
-    if (const std::optional<std::string> value = make_office_value(salt, block.data())) {
-      block.set_cache_key(shared_cache::compute_key(*value));
-      block.set_trailing_zero_count(salt.size() + block.data().size() - value->size());
-      std::string().swap(*block.mutable_data());
+    if (block.packed_content().empty()) {
+      replace_data_with_cache_key(salt, block);
+    } else {
+      proto::PackedBlock format_field;
+      format_field.set_salt(salt);
+      format_field.AppendToString(block.mutable_packed_content());
     }
+  }
+}
+
+void replace_data_with_cache_key(std::string_view salt, proto::Block& block) {
+  if (const std::optional<std::string> value = make_office_value(salt, block.data())) {
+    block.set_cache_key(shared_cache::compute_key(*value));
+    block.set_trailing_zero_count(salt.size() + block.data().size() - value->size());
+    std::string().swap(*block.mutable_data());
   }
 }
 

@@ -11,4 +11,7 @@ void apply_block_format(ShardContext& context, proto::BlockFormat format, InodeI
                         const proto::Status& status, int first_index,
                         proto::ReadBlocksReply& reply);
 
+// Has no effect on data that is too short for the office cache.
+void replace_data_with_cache_key(std::string_view salt, proto::Block& block);
+
 }  // namespace epochfs::server

@@ -5,6 +5,7 @@
 #include "base/serialization.h"
 #include "model/limits.h"
 #include "proto/block_records.pb.h"
+#include "server/packs/pack_records.h"
 #include "server/record_key.h"
 
 namespace epochfs::server {
@@ -95,19 +96,15 @@ Result<std::string> merge_block_records(const storage::KeyValueReader& records, 
   const StoredBlock stored{inode_id, block_index, header};
   ASSIGN_OR_RETURN(std::optional<std::string> content, read_value(stored.get_value_key(0)));
   std::string block = std::move(content).value_or("");
+  if (block.empty() && load_pack_reference(records, stored.get_value_key(0))) {
+    return tl::unexpected(Error{kPackedBlockErrorCode, "it is in a pack"});
+  }
   uint64_t patch_count = 0;
   for (; patch_count < header.patch_count; ++patch_count) {
     ASSIGN_OR_RETURN(const std::optional<std::string> patch,
                      read_value(stored.get_value_key(patch_count + 1)));
-    const uint64_t offset =
-        patch ? decode_record_field(*patch, 0).value_or(kBlockBytes) : kBlockBytes;
-    if (offset >= kBlockBytes) {
+    if (!patch || !apply_block_patch(block, *patch)) {
       break;
-    }
-    if (patch->size() == kRecordFieldBytes) {
-      block.resize(offset);
-    } else {
-      overwrite_bytes(block, offset, std::string_view(*patch).substr(kRecordFieldBytes));
     }
   }
   if (block.size() != header.length_bytes || block.size() > kBlockBytes ||
@@ -119,6 +116,35 @@ Result<std::string> merge_block_records(const storage::KeyValueReader& records, 
                       header.patch_count);
   }
   return block;
+}
+
+Result<proto::PackedBlock> read_packed_block(const storage::KeyValueReader& records,
+                                             const StoredBlock& block) {
+  proto::PackedBlock packed;
+  *packed.mutable_content() = load_pack_reference(records, block.get_value_key(0)).value();
+  for (uint64_t value_index = 1; value_index <= block.header.patch_count; ++value_index) {
+    ASSIGN_OR_RETURN(std::optional<std::string> patch,
+                     records.read_value(block.get_value_key(value_index)));
+    if (!patch) {
+      return make_error(kMalformedBlockErrorCode, "block_index={} lacks patch {}",
+                        block.block_index, value_index);
+    }
+    packed.add_patches(*std::move(patch));
+  }
+  return packed;
+}
+
+bool apply_block_patch(std::string& block, std::string_view patch) {
+  const uint64_t offset = decode_record_field(patch, 0).value_or(kBlockBytes);
+  if (offset >= kBlockBytes) {
+    return false;
+  }
+  if (patch.size() == kRecordFieldBytes) {
+    block.resize(offset);
+  } else {
+    overwrite_bytes(block, offset, patch.substr(kRecordFieldBytes));
+  }
+  return true;
 }
 
 void overwrite_bytes(std::string& block, uint64_t offset, std::string_view data) {

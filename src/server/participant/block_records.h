@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "model/identifiers.h"
+#include "proto/pack_records.pb.h"
 #include "storage/key_value_store.h"
 
 // The records of one block: a header, the content at its last merge, and the patches since then.
@@ -61,12 +62,20 @@ enum class DamagePolicy : uint8_t {
 };
 
 // Returns the `header.length_bytes` bytes of the block. Fails with kMalformedBlockErrorCode if its
-// records contradict `header`.
+// records contradict `header`, and with kPackedBlockErrorCode if its content is in a pack.
+inline constexpr std::errc kPackedBlockErrorCode = std::errc::operation_would_block;
 inline constexpr std::errc kMalformedBlockErrorCode = std::errc::illegal_byte_sequence;
 [[nodiscard]] Result<std::string> merge_block_records(const storage::KeyValueReader& records,
                                                       InodeId inode_id, uint64_t block_index,
                                                       const BlockHeader& header,
                                                       DamagePolicy policy);
+
+// For a block whose content is in a pack. Fails like merge_block_records.
+[[nodiscard]] Result<proto::PackedBlock> read_packed_block(const storage::KeyValueReader& records,
+                                                           const StoredBlock& block);
+
+// Returns false if `patch` is malformed.
+bool apply_block_patch(std::string& block, std::string_view patch);
 
 // Writes `data` into `block` at `offset`, and extends `block` with zeros if necessary.
 void overwrite_bytes(std::string& block, uint64_t offset, std::string_view data);

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "server/packs/pack_records.h"
 #include "server/participant/record_format.h"
 
 namespace epochfs::server {
@@ -57,8 +58,13 @@ void release_block_values(storage::RecordStore& records, const StoredBlock& bloc
     const std::string key = block.get_value_key(value_index);
     if (const uint64_t count = read_reference_count(records, key); count > 2) {
       records.put_record(encode_count_key(key), encode_record_fields({count - 1}));
+    } else if (count == 2) {
+      records.erase_record(encode_count_key(key));
     } else {
-      records.erase_record(count == 2 ? encode_count_key(key) : key);
+      records.erase_record(key);
+      if (value_index == 0 && block.block_index != 0) {
+        erase_pack_reference(records, key);
+      }
     }
   }
 }

@@ -171,6 +171,10 @@ Result<void> check_writes(const proto::ObjectChange& change) {
       return make_error(kInvalid, "write at offset={} of {} bytes is empty or spans blocks", offset,
                         length_bytes);
     }
+    if (write.has_pack_reference()) {
+      return make_error(
+          kInvalid, "write at offset={} has a pack_reference, which only a server may set", offset);
+    }
     if (offset < previous_end || offset > size_bytes || length_bytes > size_bytes - offset) {
       return make_error(kInvalid, "write at offset={} of {} bytes is outside offsets {}..{}",
                         offset, length_bytes, previous_end, size_bytes);

@@ -168,12 +168,9 @@ Result<void> read_block_lengths(const ShardBlockStore& blocks, const proto::Obje
 Result<void> read_file_blocks(const ShardBlockStore& blocks, const proto::Object& record,
                               const proto::BlockRange& range, proto::ReadBlocksReply& reply,
                               uint64_t& total_bytes) {
-  const auto append_block = [&](uint64_t block_index, std::string_view data) {
-    proto::Block& block = *reply.add_blocks();
-    block.set_inode_id(range.inode_id());
-    block.set_block_index(block_index);
-    block.set_data(data.data(), data.size());
-    total_bytes += data.size();
+  const auto append_block = [&](proto::Block block, uint64_t length_bytes) {
+    *reply.add_blocks() = std::move(block);
+    total_bytes += length_bytes;
     return total_bytes <= kMaxReadBytes;
   };
   const uint64_t file_block_count = get_block_count(record.status().size_bytes());
@@ -185,7 +182,10 @@ Result<void> read_file_blocks(const ShardBlockStore& blocks, const proto::Object
   if (has_blocks(record)) {
     RETURN_IF_ERROR(blocks.visit_blocks(range.inode_id(), begin_index, end_index, append_block));
   } else if (!record.inline_data().empty()) {
-    append_block(0, record.inline_data());
+    proto::Block block;
+    block.set_inode_id(range.inode_id());
+    block.set_data(record.inline_data());
+    append_block(std::move(block), record.inline_data().size());
   }
   if (total_bytes > kMaxReadBytes) {
     return make_error(std::errc::argument_list_too_long,

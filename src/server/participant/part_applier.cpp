@@ -148,8 +148,11 @@ class Slice {
   bool apply_writes(proto::ObjectChange& change) {
     return apply_items(change.writes_size(), [&](int index) {
       proto::DataWrite& write = *change.mutable_writes(index);
-      add_usage(tables_.blocks.write_range(change.inode_id(), write.offset(),
-                                           std::move(*write.mutable_data()), is_sliced_));
+      add_usage(write.has_pack_reference()
+                    ? tables_.blocks.write_packed_block(
+                          change.inode_id(), write.offset() / kBlockBytes, write.pack_reference())
+                    : tables_.blocks.write_range(change.inode_id(), write.offset(),
+                                                 std::move(*write.mutable_data()), is_sliced_));
     });
   }
 

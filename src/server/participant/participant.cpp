@@ -6,6 +6,7 @@
 #include "base/lifetime.h"
 #include "base/probe.h"
 #include "server/locks/lock_service.h"
+#include "server/packs/pack_reader.h"
 #include "server/participant/block_format.h"
 #include "server/participant/file_data.h"
 #include "server/participant/lease_service.h"
@@ -25,6 +26,15 @@ constexpr Duration kRepairPollInterval = std::chrono::milliseconds(50);
 proto::PeerReply make_read_failure(const Error& error) {
   return make_shard_request_failure(
       {error.code == storage::kDamageErrorCode ? std::errc::io_error : error.code, error.message});
+}
+
+proto::PeerReply make_read_reply(Result<proto::ReadBlocksReply> blocks) {
+  if (!blocks) {
+    return make_read_failure(blocks.error());
+  }
+  proto::PeerReply reply;
+  *reply.mutable_shard()->mutable_read_blocks() = *std::move(blocks);
+  return reply;
 }
 
 class ShardParticipant final : public Participant {
@@ -154,7 +164,18 @@ class ShardParticipant final : public Participant {
       erase_part_cursor(records_, session_id);
     }
     leases_.finish_part(session_id);
+    settle_session_packs(records_, session_id, part.last_sequence());
     return true;
+  }
+
+  bool merge_packed_block(InodeId inode_id, uint64_t block_index,
+                          const proto::PackReference& reference, std::string content) override {
+    const bool is_merged =
+        tables_.blocks.merge_packed_block(inode_id, block_index, reference, std::move(content));
+    tables_.snapshots.store_changes(ledger_);
+    snapshots_.get_space().refill_headroom();
+    orphans_.schedule_step();
+    return is_merged;
   }
 
   void revoke_leases(const proto::RevokeRequest& request) override {
@@ -171,6 +192,7 @@ class ShardParticipant final : public Participant {
     }
     write_session_progress(records_, session_id, progress);
     erase_old_session_progress(records_, session_id);
+    settle_session_packs(records_, session_id, UINT64_MAX);
     leases_.end_session(session_id);
     locks_.end_session(session_id);
     ledger_.end_session(session_id);
@@ -208,6 +230,16 @@ class ShardParticipant final : public Participant {
   // A read of a damaged block waits until the replica has repaired it or found no intact copy.
   void finish_block_request(const proto::RelayedRequest& relayed, PeerResponder responder,
                             proto::PeerReply reply) {
+    if (std::ranges::any_of(reply.shard().read_blocks().blocks(), [](const proto::Block& block) {
+          return !block.packed_content().empty();
+        })) {
+      read_packed_blocks(
+          *context_.find_pack_context(), std::move(*reply.mutable_shard()->mutable_read_blocks()),
+          [this, relayed, responder = std::move(responder)](Result<proto::ReadBlocksReply> blocks) {
+            finish_block_request(relayed, responder, make_read_reply(std::move(blocks)));
+          });
+      return;
+    }
     if (reply.failure().error_number() != static_cast<int>(storage::kRepairPendingErrorCode)) {
       responder(std::move(reply));
       return;
@@ -239,13 +271,8 @@ class ShardParticipant final : public Participant {
     if (!relayed.credential().may_act_as_root()) {
       return make_read_failure({std::errc::operation_not_permitted, "only root reads snapshots"});
     }
-    auto blocks = read_snapshot_blocks(tables_.snapshots, relayed.request().read_blocks());
-    if (!blocks) {
-      return make_read_failure(blocks.error());
-    }
-    proto::PeerReply reply;
-    *reply.mutable_shard()->mutable_read_blocks() = *std::move(blocks);
-    return reply;
+    return make_read_reply(
+        read_snapshot_blocks(tables_.snapshots, relayed.request().read_blocks()));
   }
 
   // `paths` is null for a credential that may act as root.

@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "base/probe.h"
+#include "base/serialization.h"
+#include "server/packs/pack_records.h"
 #include "server/participant/block_values.h"
 #include "server/participant/record_format.h"
 
@@ -21,6 +23,10 @@ constexpr uint64_t kPatchOverheadBytes = 128;
 
 uint64_t decode_block_index(std::string_view key) {
   return require_well_formed(decode_record_key_field(key, 1));
+}
+
+bool is_packed(const Result<std::string>& block) {
+  return !block && block.error().code == kPackedBlockErrorCode;
 }
 
 }  // namespace
@@ -40,13 +46,28 @@ std::string ShardBlockStore::read_block(InodeId inode_id, uint64_t block_index) 
 
 Result<void> ShardBlockStore::visit_blocks(InodeId inode_id, uint64_t begin_index,
                                            uint64_t end_index, BlockVisitor visitor) const {
-  Result<std::string> block;
+  Result<proto::Block> block;
   visit_headers(inode_id, {begin_index, end_index}, [&](const StoredBlock& stored) {
-    block = merge_block(inode_id, stored.block_index, stored.header, DamagePolicy::kReturnError);
-    return block && visitor(stored.block_index, *block);
+    block = make_reply_block(stored);
+    return block && visitor(std::move(*block), stored.header.length_bytes);
   });
   RETURN_IF_ERROR(block);
   return {};
+}
+
+Result<proto::Block> ShardBlockStore::make_reply_block(const StoredBlock& stored) const {
+  proto::Block block;
+  block.set_inode_id(stored.inode_id);
+  block.set_block_index(stored.block_index);
+  Result<std::string> data =
+      merge_block(stored.inode_id, stored.block_index, stored.header, DamagePolicy::kReturnError);
+  if (is_packed(data)) {
+    ASSIGN_OR_RETURN(const proto::PackedBlock packed, read_packed_block(records_, stored));
+    block.set_packed_content(serialize_message(packed));
+  } else {
+    ASSIGN_OR_RETURN(*block.mutable_data(), std::move(data));
+  }
+  return block;
 }
 
 void ShardBlockStore::visit_headers(InodeId inode_id, BlockRun run,
@@ -69,13 +90,7 @@ UsageChange ShardBlockStore::write_range(InodeId inode_id, uint64_t file_offset,
                                          bool may_patch) {
   const uint64_t block_index = file_offset / kBlockBytes;
   const uint64_t offset = file_offset % kBlockBytes;
-  UsageChange usage;
-  if (garbage_.contains_block(inode_id, block_index)) {
-    PROBE("participant.garbage_overwritten");
-    const BlockRun run{block_index, block_index + 1};
-    usage.removed = erase_blocks(inode_id, run, 1).cost;
-    garbage_.remove_run(inode_id, run);
-  }
+  UsageChange usage{.removed = erase_garbage_block(inode_id, block_index)};
   const BlockHeader old_header = read_header(inode_id, block_index);
   const BlockHeader header{
       .length_bytes = std::max(old_header.length_bytes, offset + data.size()),
@@ -88,31 +103,101 @@ UsageChange ShardBlockStore::write_range(InodeId inode_id, uint64_t file_offset,
     block = merge_block(inode_id, block_index, old_header,
                         may_patch ? DamagePolicy::kReturnError : DamagePolicy::kRestartProcess);
   }
-  StoredBlock stored{inode_id, block_index, header};
   if (fits_budget || !block) {
     PROBE("participant.block_patched");
+    StoredBlock stored{inode_id, block_index, header};
     stored.header.value_ids = old_header.value_ids;
     // The default key for the content of a new block may belong to a snapshot or a clone.
     if (old_header.length_bytes == 0 && has_block_value(records_, stored.get_value_key(0))) {
       store_block_value(records_, stored, 0, {});
     }
     store_block_value(records_, stored, header.patch_count, encode_block_patch(offset, data));
+    write_header(stored);
   } else {
     if (data.size() < header.length_bytes) {
       overwrite_bytes(*block, offset, data);
       data = std::move(*block);
     }
-    if (old_header.length_bytes != 0) {
-      preserve_block(inode_id, block_index);
-      release_block_values(records_, {inode_id, block_index, old_header});
+    const std::string key =
+        replace_content({inode_id, block_index, old_header}, header.length_bytes, std::move(data));
+    if (is_packable(block_index, header.length_bytes)) {
+      mark_unpacked_value(records_, key);
     }
-    stored.header = {.length_bytes = header.length_bytes};
-    store_block_value(records_, stored, 0, std::move(data));
   }
-  write_header(stored);
+  if (is_packed(block)) {
+    mark_patched_block(inode_id, block_index);
+  }
   usage.removed += get_block_cost(old_header.length_bytes);
   usage.added = get_block_cost(header.length_bytes);
   return usage;
+}
+
+UsageChange ShardBlockStore::write_packed_block(InodeId inode_id, uint64_t block_index,
+                                                const proto::PackReference& reference) {
+  const Space garbage_cost = erase_garbage_block(inode_id, block_index);
+  const StoredBlock old_block{inode_id, block_index, read_header(inode_id, block_index)};
+  add_pack_reference(records_, replace_content(old_block, reference.length_bytes(), {}), reference);
+  return {.added = get_block_cost(reference.length_bytes()),
+          .removed = garbage_cost + get_block_cost(old_block.header.length_bytes)};
+}
+
+std::optional<proto::PackReference> ShardBlockStore::find_pack_reference(
+    InodeId inode_id, uint64_t block_index) const {
+  const StoredBlock block{inode_id, block_index, read_header(inode_id, block_index)};
+  if (block.header.length_bytes == 0 || garbage_.awaits_erasure(inode_id, block_index)) {
+    return std::nullopt;
+  }
+  return load_pack_reference(records_, block.get_value_key(0));
+}
+
+bool ShardBlockStore::merge_packed_block(InodeId inode_id, uint64_t block_index,
+                                         const proto::PackReference& reference,
+                                         std::string content) {
+  const std::optional<proto::PackReference> current = find_pack_reference(inode_id, block_index);
+  if (!current || serialize_message(*current) != serialize_message(reference)) {
+    return false;
+  }
+  const StoredBlock block{inode_id, block_index, read_header(inode_id, block_index)};
+  const Result<proto::PackedBlock> packed = read_packed_block(records_, block);
+  if (!packed) {
+    return false;
+  }
+  for (const std::string& patch : packed->patches()) {
+    apply_block_patch(content, patch);
+  }
+  CHECK(content.size() == block.header.length_bytes,
+        "inode_id={} block_index={} has {} bytes after its merge", inode_id, block_index,
+        content.size());
+  std::ignore =
+      write_range(inode_id, block_index * kBlockBytes, std::move(content), /*may_patch=*/false);
+  return true;
+}
+
+Space ShardBlockStore::erase_garbage_block(InodeId inode_id, uint64_t block_index) {
+  if (!garbage_.contains_block(inode_id, block_index)) {
+    return {};
+  }
+  PROBE("participant.garbage_overwritten");
+  const BlockRun run{block_index, block_index + 1};
+  const Space cost = erase_blocks(inode_id, run, 1).cost;
+  garbage_.remove_run(inode_id, run);
+  return cost;
+}
+
+std::string ShardBlockStore::replace_content(const StoredBlock& old_block, uint64_t length_bytes,
+                                             std::string content) {
+  if (old_block.header.length_bytes != 0) {
+    preserve_block(old_block.inode_id, old_block.block_index);
+    release_block_values(records_, old_block);
+  }
+  StoredBlock block{old_block.inode_id, old_block.block_index, {.length_bytes = length_bytes}};
+  store_block_value(records_, block, 0, std::move(content));
+  write_header(block);
+  return block.get_value_key(0);
+}
+
+void ShardBlockStore::mark_patched_block(InodeId inode_id, uint64_t block_index) const {
+  records_.put_record(encode_pack_index_key(PackIndex::kPatchedBlock, {inode_id, block_index}), {});
 }
 
 bool ShardBlockStore::shorten_damaged_block(InodeId inode_id, uint64_t block_index,
@@ -129,6 +214,9 @@ bool ShardBlockStore::shorten_damaged_block(InodeId inode_id, uint64_t block_ind
     header.patch_bytes += kPatchOverheadBytes;
     store_block_value(records_, stored, ++header.patch_count, encode_block_patch(length_bytes, {}));
     write_header(stored);
+    if (find_pack_reference(inode_id, block_index)) {
+      mark_patched_block(inode_id, block_index);
+    }
   }
   return true;
 }

@@ -9,6 +9,7 @@
 #include "model/block_set.h"
 #include "model/identifiers.h"
 #include "model/space.h"
+#include "proto/shard.pb.h"
 #include "server/participant/block_records.h"
 #include "server/participant/garbage_runs.h"
 #include "storage/record_store.h"
@@ -24,14 +25,15 @@ struct UsageChange {
 // The blocks of the files that are not stored inline. Each block has a small header with its
 // length, so that accounting and deletion never read file data. A small write is stored as a patch,
 // and the write that exceeds the block's budget for patches merges them into its content. While
-// that content is damaged, all partial writes stay patches.
+// that content is damaged or in a pack, all partial writes stay patches.
 //
 // Discarding any number of blocks takes a bounded time. Those that stay stored are garbage: they
 // read as holes, and occupy space until they are erased or overwritten.
 class ShardBlockStore {
  public:
   // Returns whether the scan continues. Must not write.
-  using BlockVisitor = absl::FunctionRef<bool(uint64_t block_index, std::string_view data)>;
+  // The block has its data or its `packed_content`.
+  using BlockVisitor = absl::FunctionRef<bool(proto::Block block, uint64_t length_bytes)>;
 
   explicit ShardBlockStore(storage::RecordStore& records) : records_(records), garbage_(records) {}
 
@@ -46,7 +48,17 @@ class ShardBlockStore {
   // replaces. `may_patch` requires has_sliced_format.
   [[nodiscard]] UsageChange write_range(InodeId inode_id, uint64_t file_offset, std::string data,
                                         bool may_patch);
-  // If the block's content is damaged, shortens it to `length_bytes` with a patch and returns true.
+  // Like write_range, for a content that is at least as long as the block.
+  [[nodiscard]] UsageChange write_packed_block(InodeId inode_id, uint64_t block_index,
+                                               const proto::PackReference& reference);
+  [[nodiscard]] std::optional<proto::PackReference> find_pack_reference(InodeId inode_id,
+                                                                        uint64_t block_index) const;
+  // Merges the patches into `content`, which `reference` names. Returns false if the block has
+  // another content by now, or a damaged patch.
+  [[nodiscard]] bool merge_packed_block(InodeId inode_id, uint64_t block_index,
+                                        const proto::PackReference& reference, std::string content);
+  // If the block's content is damaged or packed, shortens it to `length_bytes` with a patch and
+  // returns true.
   [[nodiscard]] bool shorten_damaged_block(InodeId inode_id, uint64_t block_index,
                                            uint64_t length_bytes);
   // Rewrites the header unchanged, so that a snapshot saves it as for an overwrite.
@@ -81,10 +93,17 @@ class ShardBlockStore {
                      absl::FunctionRef<bool(StoredBlock)> visitor) const;
   // These do not distinguish garbage.
   [[nodiscard]] BlockHeader read_header(InodeId inode_id, uint64_t block_index) const;
-  // Fails only for damage.
+  [[nodiscard]] Result<proto::Block> make_reply_block(const StoredBlock& stored) const;
+  // Fails only for a damaged or packed block.
   [[nodiscard]] Result<std::string> merge_block(InodeId inode_id, uint64_t block_index,
                                                 const BlockHeader& header,
                                                 DamagePolicy policy) const;
+  // Returns the cost of the garbage at this index.
+  Space erase_garbage_block(InodeId inode_id, uint64_t block_index);
+  // Replaces the block's values and header, and returns the key of `content`.
+  std::string replace_content(const StoredBlock& old_block, uint64_t length_bytes,
+                              std::string content);
+  void mark_patched_block(InodeId inode_id, uint64_t block_index) const;
   void write_header(const StoredBlock& block);
   ErasedBlocks erase_blocks(InodeId inode_id, const BlockRun& run, uint64_t count_limit);
 

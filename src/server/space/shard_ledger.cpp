@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "model/cluster_map.h"
+#include "server/packs/pack_records.h"
 #include "server/space/space_pool.h"
 
 namespace epochfs::server {
@@ -33,6 +34,7 @@ ShardLedger::ShardLedger(ShardContext& context)
       reclaimer_(context, accounts_, pool_, [this] { schedule_update(); }),
       pool_timer_(context.get_runtime()),
       disk_timer_(context.get_runtime()) {
+  load_saved_bytes();
   // A reply of the previous leader may have renewed each credit.
   for (const auto& [session_id, grant] : accounts_.get_grants()) {
     overdraft_credits_[session_id].bytes = kStoreOverdraftBytes;
@@ -107,6 +109,7 @@ void ShardLedger::consume_grant(SessionId session_id, const Space& charge) {
 
 void ShardLedger::update_usage(const Space& added, const Space& removed) {
   accounts_.update_usage(added, removed);
+  load_saved_bytes();
   if (removed.bytes > added.bytes) {
     disk_limit_.end_shortage();
   }
@@ -200,6 +203,14 @@ PoolClient::Demand ShardLedger::get_demand() const {
     desired += get_speculative_space(waiter) + get_speculative_space(waiter);
   }
   return {required - accounts_.get_free_space(), desired - accounts_.get_free_space()};
+}
+
+// A configured capacity limits the size of the files, however they are stored.
+void ShardLedger::load_saved_bytes() {
+  if (const auto totals = load_pack_totals(context_.get_records());
+      totals && context_.get_cluster_map().capacity_bytes() == 0) {
+    accounts_.set_saved_bytes(get_saved_bytes(*totals));
+  }
 }
 
 void ShardLedger::recall_all_grants() {

@@ -46,6 +46,7 @@ class ShardLedger final : public SpaceLedger {
   void set_erasure_pending(bool is_pending) override;
   void end_session(SessionId session_id) override;
   [[nodiscard]] Space get_used_space() const override { return accounts_.get_used_space(); }
+  [[nodiscard]] Space get_charged_space() const { return accounts_.get_charged_space(); }
   [[nodiscard]] Space get_granted_space() const override { return accounts_.get_granted_space(); }
 
  private:
@@ -75,6 +76,7 @@ class ShardLedger final : public SpaceLedger {
   [[nodiscard]] bool has_excess_allowance() const;
   [[nodiscard]] PoolClient::Demand get_demand() const;
 
+  void load_saved_bytes();
   void recall_all_grants();
   void handle_completed_exchange();
   void enforce_disk_limit();

@@ -23,15 +23,20 @@ class SpaceAccounts {
   explicit SpaceAccounts(storage::RecordStore& records);
 
   [[nodiscard]] Space get_used_space() const { return used_; }
+  // The used space that counts against the allowance, which is space on each of the shard's
+  // servers.
+  [[nodiscard]] Space get_charged_space() const { return used_ - Space{saved_bytes_}; }
+  // See get_saved_bytes. It is not stored.
+  void set_saved_bytes(uint64_t saved_bytes) { saved_bytes_ = saved_bytes; }
   // The sum of the unused grants.
   [[nodiscard]] Space get_granted_space() const { return granted_; }
   // The part of the allowance that is neither used nor granted.
   [[nodiscard]] Space get_free_space() const {
-    return borrowed_total_ - returned_total_ - used_ - granted_;
+    return borrowed_total_ - returned_total_ - get_charged_space() - granted_;
   }
   // By how much the used and granted space exceeds the allowance; see kStoreOverdraftBytes.
   [[nodiscard]] Space get_overdrawn_space() const {
-    return {(used_ + granted_ - (borrowed_total_ - returned_total_)).bytes, 0};
+    return {(get_charged_space() + granted_ - (borrowed_total_ - returned_total_)).bytes, 0};
   }
   [[nodiscard]] uint64_t get_overdraft_bytes() const { return overdraft_bytes_; }
   [[nodiscard]] Space get_borrowed_total() const { return borrowed_total_; }
@@ -56,6 +61,7 @@ class SpaceAccounts {
 
   storage::RecordStore& records_;
   Space used_;
+  uint64_t saved_bytes_ = 0;
   Space granted_;
   Space borrowed_total_;
   Space returned_total_;

@@ -1,0 +1,1 @@
+epochfs_add_test(packs epochfs_simulated_cluster)
