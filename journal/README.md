@@ -3,7 +3,7 @@
 Each file records one design decision: the problem, the options with their measurements, and what failed. It describes
 the code at that time; [the manual](../docs/architecture.md) describes the present.
 
-[bugs/](bugs/) has one file per bug, with its symptom, cause, fix and test.
+[bugs/](bugs/) has one file per bug, with its symptom, cause, fix and test. [Unmerged changes](unmerged-changes.md) lists code that is only in the history.
 
 ## Leases and sharing
 
@@ -23,6 +23,7 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 - [Silent readers](idle-sessions.md)
 - [Office cuts and shared objects](office-cut.md)
 - [Edge backing on another session's object ends 2 s after its last change](idle-edge-backing.md)
+- [The scenario shared-tree](shared-tree.md)
 - [Timestamps](timestamps.md)
 - [Enforcing restricted credentials](trust.md)
 
@@ -31,6 +32,7 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 - [The client's cache and operations](client.md)
 - [Packed records and the overlay](packed-store.md)
 - [Bounding the resident size of a mount](memory_limit.md)
+- [FUSE over io_uring](ring-transport.md)
 - [Wait queues](wait-queues.md)
 - [Throughput of one writer](write-throughput.md)
 - [Renaming and deleting more files than the cache holds](many-files.md)

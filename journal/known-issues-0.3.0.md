@@ -16,7 +16,15 @@ A row counts under the last state that any of its bugs has. A bug with an open r
 - A *limit* has a proof or a failed attempt in its file. The kernel source was Debian's 6.12.124. These rest on cost or on failed attempts, and are not
   impossible to fix: 9, 81, 109, 367, 397, 521, 533, 537, 597, 664, 668 and 760. Bug 304 is an intended refusal. Bug 88 is fixed for locks that nobody else took.
 - The fixes of 39, 102, 205, 548, 657 and 671 need `epochfs restore`.
-- These open bugs give wrong answers or change data, so they precede speed work: 24, 48, 84, 89, 314, 362, 368, 420, 651, 711, and the new 1002 and 1090. Of those, 84, 314,
-  368, 420 and 651 have only narrow remainders. The files of 24, 420, 711 and 1090 have a design.
+
+Ten of the table's open bugs, and the new 1002 and 1090, gave wrong answers or changed data, so they preceded speed work. They were settled afterwards:
+
+| State | Numbers |
+|---|---|
+| Fixed | 89 362 420 711 1002 1090 |
+| Fixed in part; the remainder is a limit | 24 48 84 314 |
+| Limit | 368 651 |
+
+Of the 106 bugs, 32 are now fixed, 15 unreachable, 51 limits and 8 open: 110 146 356 391 393 542 573 704.
 
 [Known issues](../docs/known-issues.md) describes all that remain.

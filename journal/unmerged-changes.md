@@ -1,0 +1,18 @@
+# Unmerged changes
+
+These changes have not passed `test.sh`. Commit 0f48f26f holds them as patches, each with its base commit:
+
+```sh
+git show 0f48f26f:drafts/quotas.patch | git am -3
+```
+
+| Patch | Content |
+|---|---|
+| `workspaces` | The commands `snapshot`, `clone` and `remove` |
+| `calls` | Speed of the kernel's requests |
+| `packs` | Turns [packs](packs.md) on. Its six replaced tests need an independent review. |
+| `quotas` | Quotas, without clones and removals. A new cluster starts with its upgrade finalized. |
+| `quotas-backup-draft` | Backups. Never compiled. |
+| `rollout` | Features for hosts and build tools |
+| `scale` | A restarted daemon starts its old session's expiry, the reclaim threshold is replicated, and home shards follow the used space. The expiry checker's exemption needs an independent review. |
+| `sharing` | A faster handover of a file |
