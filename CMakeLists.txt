@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(epochfs VERSION 0.4.0 LANGUAGES C CXX)
+project(epochfs VERSION 0.4.1 LANGUAGES C CXX)
 
 option(EPOCHFS_BUILD_TESTS "Build the tests and benchmarks" ON)
 set(EPOCHFS_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")

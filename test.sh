@@ -30,8 +30,7 @@ run_ctest() {
 
 # Usage: run_pytest MARKER_EXPRESSION PYTEST_OPTION...
 run_pytest() {
-  /usr/bin/python3 -m pytest --junit-xml="$report_directory/$stage.xml" \
-    -m "$1 and not open_bug" "${@:2}"
+  /usr/bin/python3 -m pytest --junit-xml="$report_directory/$stage.xml" -m "$1" "${@:2}"
 }
 
 run_stage_lint() {

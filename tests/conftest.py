@@ -36,8 +36,6 @@ def sort_longest_first(items):
 @pytest.hookimpl(tryfirst=True)  # -m and xdist read the markers in this hook too.
 def pytest_collection_modifyitems(config, items):
     for item in items:
-        if any(not marker.kwargs.get("strict") for marker in item.iter_markers("xfail")):
-            item.add_marker("open_bug")
         if uses_module_fixture(item):
             item.add_marker(pytest.mark.xdist_group(get_group_name(item)))
     if hasattr(config, "workerinput"):

@@ -20,13 +20,14 @@ class BugReproduced(Exception):
 def list_cases():
     cases = []
     for line in (DIRECTORY / "bugs.txt").read_text().splitlines():
-        if not line.startswith("#"):
-            number, state, *arguments = line.split()
+        number, state, *arguments = line.split()
+        # The scripts for other kernels run only in a guest.
+        if number != "#" and not state.startswith("linux-"):
             assert state in ("fixed", "open", "race"), line
             xfail = pytest.mark.xfail(
                 raises=BugReproduced, strict=state == "open", reason=f"bug {number}"
             )
-            marks = [] if state == "fixed" else [xfail, pytest.mark.open_bug]
+            marks = [] if state == "fixed" else [xfail]
             name = "".join([Path(arguments[0]).stem, *arguments[1:]])
             cases.append(pytest.param(arguments, marks=marks, id=f"bug{number:0>3}-{name}"))
     return cases

@@ -1,0 +1,13 @@
+# Bug 3084: suspended mount opens session
+
+Status: open.
+
+Found by an independent tester (a model), in 0.4.0.
+
+## Symptom
+
+A mount that is suspended while it has no session opens one, and blocks a writer for 25 s.
+
+## Tests
+
+`tests/reproducers/mount/suspended_mount_opens_session.py`
