@@ -30,6 +30,26 @@ def write_tables(cluster):
             (mount / f"filler-{index}").unlink()
 
 
+def get_version():
+    return run_epochfs("--version").stdout.split()[1]
+
+
+def create_snapshot(cluster, *trees):
+    """Leaves undo records on both shards, blocks that the snapshot shares, and a schedule."""
+    for tree in trees:
+        for name in ("patched", "removed"):
+            (tree / f"{name}-{tree.parent.name}").write_bytes(os.urandom(BLOCK_BYTES) * 3)
+    cluster.flush(1)
+    run_epochfs("snapshot", "create", trees[0], "stored")
+    for tree in trees:
+        (tree / f"removed-{tree.parent.name}").unlink()
+        with open(tree / f"patched-{tree.parent.name}", "r+b") as file:
+            os.pwrite(file.fileno(), b"after the snapshot", BLOCK_BYTES + 100)
+    cluster.flush(1)
+    run_epochfs("snapshot", "schedule", trees[0], "--every=1h", "--keep=5")
+    wait_until(lambda: "scheduled-" in run_epochfs("snapshot", "list", trees[0]).stdout)
+
+
 def fill_cluster(cluster):
     """Leaves committed data on two shards, and epochs that only the edge has."""
     first, second = (mount / "tree" for mount in cluster.mounts)
@@ -41,6 +61,8 @@ def fill_cluster(cluster):
         os.pwrite(file.fileno(), b"after a hole", 5 * MIB)
         os.posix_fallocate(file.fileno(), 0, MIB)
     write_tables(cluster)
+    if get_version() == "0.4.0":  # No other release creates snapshots.
+        create_snapshot(cluster, first, second)
 
     (first / "pending").mkdir()
     cluster.flush(0)
@@ -69,7 +91,7 @@ def write_archive(directory):
         cluster.down()
     (directory / "tree.json").write_text(json.dumps(description))
     ARCHIVE_DIRECTORY.mkdir(exist_ok=True)
-    path = ARCHIVE_DIRECTORY / f"{run_epochfs('--version').stdout.split()[1]}.tar.xz"
+    path = ARCHIVE_DIRECTORY / f"{get_version()}.tar.xz"
     excluded = [f"--exclude={name}" for name in ("./log", "./run", "./mnt", "LOG*", "spare")]
     subprocess.run(["tar", "-cSJf", path, *excluded, "-C", directory, "."], check=True)
     print(f"Wrote {path.stat().st_size} bytes to {path}")

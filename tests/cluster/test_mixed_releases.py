@@ -1,4 +1,4 @@
-"""Clusters in which the binary of the previous release runs beside the current one."""
+"""Clusters in which the binary of an earlier release runs beside the current one."""
 
 import json
 import os
@@ -15,9 +15,18 @@ from test_upgrade import Workload
 pytestmark = needs_root
 
 
+LATEST_FORMAT_VERSION = 4
+FORMAT_VERSIONS = {"0.3.0": 3, "0.4.0": 4}
+
+
 @pytest.fixture
-def old_binary():
-    path = REPOSITORY / "build-releases/0.3.0/epochfs"
+def old_version():
+    return "0.3.0"
+
+
+@pytest.fixture
+def old_binary(old_version):
+    path = REPOSITORY / "build-releases" / old_version / "epochfs"
     if not path.exists():
         pytest.skip(f"{path} is not built")
     return path
@@ -46,8 +55,10 @@ def get_mount_error(cluster, binary, directory):
     return result.stderr
 
 
-def test_rolling_upgrade_under_load_causes_no_error(old_cluster, old_binary, tmp_path):
+@pytest.mark.parametrize("old_version", FORMAT_VERSIONS)
+def test_rolling_upgrade_under_load_causes_no_error(old_cluster, old_binary, old_version, tmp_path):
     cluster = old_cluster
+    has_older_format = FORMAT_VERSIONS[old_version] < LATEST_FORMAT_VERSION
     first, second = cluster.mounts
     workload = Workload(first / "a", second / "a")
     stop_event = threading.Event()
@@ -61,10 +72,11 @@ def test_rolling_upgrade_under_load_causes_no_error(old_cluster, old_binary, tmp
         try:
             for name in [f"{role}-{index}" for role in ("server", "edge") for index in range(3)]:
                 wait_for_progress()
-                assert cluster.run_admin("finalize-upgrade", check=False).returncode == 1
+                if has_older_format:
+                    assert cluster.run_admin("finalize-upgrade", check=False).returncode == 1
                 cluster.kill_node(name, signal.SIGTERM)
                 cluster.up()
-            wait_until(lambda: get_membership(cluster)["format_version"] == 4)
+            wait_until(lambda: get_membership(cluster)["format_version"] == LATEST_FORMAT_VERSION)
             wait_for_progress()
         finally:
             stop_event.set()
@@ -80,12 +92,15 @@ def test_rolling_upgrade_under_load_causes_no_error(old_cluster, old_binary, tmp
     assert (second / "reserved").read_bytes() == b"xxxx".ljust(4 << 20, b"\0")
 
     session_id = str(cluster.get_status(0)["session"]["session_id"])
-    assert session_id in cluster.run_admin("finalize-upgrade", check=False).stderr
+    if has_older_format:
+        assert session_id in cluster.run_admin("finalize-upgrade", check=False).stderr
     assert get_membership(cluster)["min_peer_format_version"] == 3
     cluster.kill_node("mount-0", signal.SIGTERM)
     cluster.up()
     cluster.run_admin("finalize-upgrade")
-    assert "install the release of the servers" in get_mount_error(cluster, old_binary, tmp_path)
+    if has_older_format:
+        error = get_mount_error(cluster, old_binary, tmp_path)
+        assert "install the release of the servers" in error
     numbers = (first / "a/journal").read_text().split()
     assert numbers == [str(number) for number in range(workload.completed_count)]
     cluster.check_file_system(0)

@@ -10,7 +10,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import Cluster, wait_until
+from harness import Cluster, run_epochfs, wait_until
 from make_stored_cluster import ARCHIVE_DIRECTORY
 from posix_support import needs_root
 from sample_trees import describe_tree
@@ -104,4 +104,25 @@ def test_backup_of_each_release_can_be_restored(archive, start_cluster, tmp_path
         tree.pop(name, None)
         del expected_tree[name]
     assert tree == expected_tree
+    cluster.check_file_system(1)
+
+
+@needs_root
+@pytest.mark.parametrize("archive", [ARCHIVE_DIRECTORY / "0.4.0.tar.xz"], indirect=True, ids=[""])
+def test_stored_snapshots_can_be_deleted(archive, start_cluster, tmp_path):
+    subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
+    cluster = start_cluster(tmp_path)
+    tree = cluster.mounts[1] / "tree"
+
+    def list_snapshot_names():
+        catalog = json.loads(run_epochfs("snapshot", "list", tree, "--json").stdout)
+        return [snapshot["name"] for snapshot in catalog["snapshots"]]
+
+    names = list_snapshot_names()
+    assert names[0] == "stored" and names[1].startswith("scheduled-")
+    for name in names:
+        run_epochfs("snapshot", "delete", tree, name)
+
+    assert list_snapshot_names() == []
+    assert describe_tree(tree) == json.loads((tmp_path / "tree.json").read_text())
     cluster.check_file_system(1)
