@@ -32,11 +32,14 @@ std::vector<std::string> list_unremoved_server_addresses(const proto::ClusterMap
 }
 
 Result<std::unique_ptr<AdminConnection>> AdminConnection::create(
-    proto::ClusterMap file_map, const std::filesystem::path& credential_path) {
+    config::ClusterConfig config, const std::filesystem::path& credential_path) {
+  proto::ClusterMap& file_map = config.cluster_map;
   const std::vector<std::string> addresses(file_map.server_addresses().begin(),
                                            file_map.server_addresses().end());
   ASSIGN_OR_RETURN(std::unique_ptr<net::NetworkNode> network,
-                   net::create_client_node({.credential_path = credential_path}, addresses));
+                   net::create_client_node({.credential_path = credential_path,
+                                            .is_backup_test = config.is_backup_test},
+                                           addresses));
   std::unique_ptr<AdminConnection> connection(
       new AdminConnection(std::move(file_map), std::move(network)));
   proto::Message request;

@@ -10,6 +10,7 @@
 #include "client/client.h"
 #include "client/link/replica_survey.h"
 #include "client/link/shard_link.h"
+#include "config/cluster_config.h"
 #include "net/network_node.h"
 
 namespace epochfs::admin {
@@ -24,9 +25,9 @@ struct ServerCredentialReport {
 // task of any runtime. Every call fails with ETIMEDOUT if the cluster does not answer.
 class AdminConnection {
  public:
-  // Fetches the cluster map from any server of `file_map`.
+  // Fetches the cluster map from any server of `config`.
   [[nodiscard]] static Result<std::unique_ptr<AdminConnection>> create(
-      proto::ClusterMap file_map, const std::filesystem::path& credential_path);
+      config::ClusterConfig config, const std::filesystem::path& credential_path);
   ~AdminConnection();
 
   [[nodiscard]] const proto::ClusterMap& get_cluster_map() const { return cluster_map_; }

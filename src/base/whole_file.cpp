@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <climits>
 #include <cstdio>
 #include <cstdlib>
 
@@ -27,7 +28,8 @@ bool write_and_sync(const FileDescriptor& file, std::string_view contents) {
 
 // Writes a temporary file, and gives it the name `path` with `assign_name`.
 Result<void> publish_file(const std::filesystem::path& path, std::string_view contents, mode_t mode,
-                          int (*assign_name)(const char*, const char*)) {
+                          int (*assign_name)(const char*, const char*), uid_t user_id = -1,
+                          gid_t group_id = -1) {
   const std::string context = fmt::format("cannot create {:?}", path.string());
   const std::filesystem::path directory_path = path.has_parent_path() ? path.parent_path() : ".";
   const FileDescriptor directory(::open(directory_path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -40,8 +42,9 @@ Result<void> publish_file(const std::filesystem::path& path, std::string_view co
     return make_system_error(context);
   }
   Result<void> result;
-  if (::fchmod(file.get(), mode) != 0 || !write_and_sync(file, contents) ||
-      assign_name(temporary_path.c_str(), path.c_str()) != 0 || ::fsync(directory.get()) != 0) {
+  if (::fchown(file.get(), user_id, group_id) != 0 || ::fchmod(file.get(), mode) != 0 ||
+      !write_and_sync(file, contents) || assign_name(temporary_path.c_str(), path.c_str()) != 0 ||
+      ::fsync(directory.get()) != 0) {
     result = make_system_error(context);
   }
   ::unlink(temporary_path.c_str());
@@ -73,6 +76,17 @@ Result<void> create_private_file(const std::filesystem::path& path, std::string_
 
 Result<void> replace_file(const std::filesystem::path& path, std::string_view contents) {
   return publish_file(path, contents, S_IRUSR | S_IWUSR | S_IRGRP | S_IROTH, ::rename);
+}
+
+Result<void> rewrite_file(const std::filesystem::path& path, std::string_view contents) {
+  std::array<char, PATH_MAX> target_path{};
+  struct stat status{};
+  if (::realpath(path.c_str(), target_path.data()) == nullptr ||
+      ::stat(target_path.data(), &status) != 0) {
+    return make_system_error(fmt::format("cannot rewrite {:?}", path.string()));
+  }
+  return publish_file(target_path.data(), contents, status.st_mode & ACCESSPERMS, ::rename,
+                      status.st_uid, status.st_gid);
 }
 
 }  // namespace epochfs

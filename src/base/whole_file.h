@@ -18,4 +18,8 @@ namespace epochfs {
 [[nodiscard]] Result<void> replace_file(const std::filesystem::path& path,
                                         std::string_view contents);
 
+// Like replace_file, for an existing file. Follows symbolic links, and keeps the owner and mode.
+[[nodiscard]] Result<void> rewrite_file(const std::filesystem::path& path,
+                                        std::string_view contents);
+
 }  // namespace epochfs

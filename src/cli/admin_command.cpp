@@ -178,9 +178,8 @@ CLI::App& add_admin_subcommand(CLI::App& admin, const std::string& name,
   add_administrator_options(command, config_path, credential_path);
   set_command_action(command, [&, action = std::move(action)]() -> Result<void> {
     ASSIGN_OR_RETURN(config::ClusterConfig config, config::load_cluster_config(config_path));
-    ASSIGN_OR_RETURN(
-        const std::unique_ptr<admin::AdminConnection> connection,
-        admin::AdminConnection::create(std::move(config.cluster_map), credential_path));
+    ASSIGN_OR_RETURN(const std::unique_ptr<admin::AdminConnection> connection,
+                     admin::AdminConnection::create(std::move(config), credential_path));
     return action(*connection);
   });
   return command;

@@ -134,7 +134,7 @@ Result<std::unique_ptr<admin::AdminConnection>> connect_to_cluster(
                       options.credential_path.string(), options.authority_directory);
   }
   ASSIGN_OR_RETURN(config::ClusterConfig config, config::load_cluster_config(options.config_path));
-  return admin::AdminConnection::create(std::move(config.cluster_map), options.credential_path);
+  return admin::AdminConnection::create(std::move(config), options.credential_path);
 }
 
 Result<void> list_credentials(const ListOptions& options) {

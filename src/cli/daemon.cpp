@@ -78,10 +78,12 @@ void add_daemon_options(CLI::App& command, DaemonOptions& options) {
 }
 
 Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& address,
-                            proto::Role role, const config::NodeIdentity& identity) {
+                            proto::Role role, const config::NodeIdentity& identity,
+                            bool is_backup_test) {
   configure_process();
   net::NetworkNodeOptions network_options = options.network;
   network_options.is_listening_deferred = true;
+  network_options.is_backup_test = is_backup_test;
   if (network_options.listen_address.empty()) {
     network_options.listen_address = address;
   }

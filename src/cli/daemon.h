@@ -39,7 +39,8 @@ struct Daemon {
 // claims the data directory. Must be called before any other thread starts. Call
 // NetworkNode::start_listening once the services run.
 [[nodiscard]] Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& address,
-                                          proto::Role role, const config::NodeIdentity& identity);
+                                          proto::Role role, const config::NodeIdentity& identity,
+                                          bool is_backup_test);
 
 // Replaces the process with a new run of the same command, as after a crash. Returns if that fails.
 // May be called from any thread.

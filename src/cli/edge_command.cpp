@@ -74,8 +74,8 @@ Result<void> run_edge(const EdgeOptions& options) {
   const config::NodeIdentity identity{.cluster_name = config.name,
                                       .node_name = fmt::format("edge {}", options.daemon.id),
                                       .placement = fmt::format("site {}", options.site_name)};
-  ASSIGN_OR_RETURN(const Daemon daemon,
-                   start_daemon(options.daemon, address, proto::ROLE_EDGE, identity));
+  ASSIGN_OR_RETURN(const Daemon daemon, start_daemon(options.daemon, address, proto::ROLE_EDGE,
+                                                     identity, config.is_backup_test));
 
   net::ThreadedRuntime& runtime = daemon.network->create_runtime(0);
   storage::DiskMonitor& disk = *daemon.disk_monitor;

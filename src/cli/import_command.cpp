@@ -70,9 +70,9 @@ class ProgressDisplay {
 Result<proto::ClusterMap> fetch_cluster_map(const ImportArguments& arguments) {
   ASSIGN_OR_RETURN(config::ClusterConfig config,
                    config::load_cluster_config(arguments.config_path));
-  ASSIGN_OR_RETURN(const std::unique_ptr<admin::AdminConnection> connection,
-                   admin::AdminConnection::create(std::move(config.cluster_map),
-                                                  arguments.options.credential_path));
+  ASSIGN_OR_RETURN(
+      const std::unique_ptr<admin::AdminConnection> connection,
+      admin::AdminConnection::create(std::move(config), arguments.options.credential_path));
   return connection->get_cluster_map();
 }
 

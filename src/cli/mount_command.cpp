@@ -32,6 +32,7 @@ Result<void> run_mount(MountArguments arguments) {
     options.client.client_name = get_host_name();
   }
   options.network.node_name = options.client.client_name;
+  options.network.is_backup_test = options.mount.is_backup_test;
   if (!options.network.link_conditions_path
            .empty()) {  // It is read again after the daemon's chdir.
     options.network.link_conditions_path = absolute(options.network.link_conditions_path);

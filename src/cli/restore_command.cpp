@@ -103,6 +103,13 @@ Result<void> run_restore(const RestoreOptions& options) {
     return make_error(std::errc::invalid_argument, "expected --authority or a DATA_DIRECTORY");
   }
   ASSIGN_OR_RETURN(const proto::RestorePlan plan, config::load_restore_plan(options.plan_path));
+  const bool is_test = plan.replaced_cluster_ids().empty();
+  // Only the addresses in a backup prove that a file without the key is not that of the original.
+  if (is_test != config.is_backup_test && (!is_test || options.are_directories_emptied)) {
+    return make_error(
+        std::errc::invalid_argument, "the plan was written with {}, but {:?} has backup_test={}",
+        is_test ? "--test" : "--replace", options.config_path.string(), config.is_backup_test);
+  }
   const auto apply_plan = options.are_directories_emptied ? assign_cluster_id : restore_directory;
   for (const std::string& directory : options.data_directories) {
     if (const Result<void> result = apply_plan(directory, config.cluster_map, plan); !result) {
@@ -110,6 +117,15 @@ Result<void> run_restore(const RestoreOptions& options) {
                         result.error().message);
     }
     fmt::print("{:?} now belongs to cluster id {:x}.\n", directory, plan.cluster_id());
+  }
+  if (is_test && !config.is_backup_test && !options.data_directories.empty()) {
+    if (const Result<void> result = config::mark_backup_test(options.config_path); !result) {
+      return make_error(result.error().code,
+                        "the plan is applied; now set `backup_test = true` in the cluster file: {}",
+                        result.error().message);
+    }
+    fmt::print("Added `backup_test = true` to {:?}. Each copy of that file needs it.\n",
+               options.config_path.string());
   }
   return {};
 }

@@ -13,6 +13,7 @@
 #include "config/cluster_config.h"
 #include "config/quantity.h"
 #include "config/stored_cluster_map.h"
+#include "model/restore_plan.h"
 #include "proto/message.pb.h"
 #include "runtime/revocation_set.h"
 #include "server/host/revocation_service.h"
@@ -95,7 +96,7 @@ Result<void> check_bootstrap_addresses(const proto::ClusterMap& stored_map,
     }
     lost_address = address;
   }
-  if (!lost_address || stored_map.server_addresses_size() == 1) {
+  if (!lost_address) {
     return {};
   }
   return make_error(std::errc::invalid_argument,
@@ -144,10 +145,17 @@ Result<void> run_server(const ServerOptions& options) {
   ASSIGN_OR_RETURN(
       const Daemon daemon,
       start_daemon(options.daemon, is_bootstrap_server ? map.server_addresses(server_id) : "",
-                   proto::ROLE_SERVER, make_identity(config, server_id)));
+                   proto::ROLE_SERVER, make_identity(config, server_id), config.is_backup_test));
   ASSIGN_OR_RETURN(const std::optional<proto::ClusterMap> stored_map,
                    config::load_newest_cluster_map(options.daemon.data_directory));
   if (stored_map) {
+    if (is_backup_test(*stored_map) != config.is_backup_test) {
+      return make_error(
+          std::errc::invalid_argument,
+          "the cluster file has backup_test={}, but `epochfs restore --test` was {}applied to "
+          "the data directory",
+          config.is_backup_test, config.is_backup_test ? "not " : "");
+    }
     RETURN_IF_ERROR(check_bootstrap_addresses(*stored_map, config));
     daemon.network->add_revocations(stored_map->restore_plan().revocations());
   }

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/whole_file.h"
 #include "config/config_table.h"
 #include "config/quantity.h"
 
@@ -129,15 +130,27 @@ Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const ConfigTable table, ConfigTable::load(path));
   RETURN_IF_ERROR(table.check_format_version(kFormatVersion));
   RETURN_IF_ERROR(table.check_keys({"format_version", "name", "servers", "previous_servers",
-                                    "shard_count", "replica_count", "lease", "rebuild_delay",
-                                    "capacity", "root_uid", "root_gid", "site"}));
+                                    "backup_test", "shard_count", "replica_count", "lease",
+                                    "rebuild_delay", "capacity", "root_uid", "root_gid", "site"}));
   ClusterConfig config;
   ASSIGN_OR_RETURN(config.name, read_name(table));
   RETURN_IF_ERROR(read_nodes(table, config.cluster_map));
   ASSIGN_OR_RETURN(config.previous_server_addresses, table.get_strings("previous_servers"));
+  ASSIGN_OR_RETURN(config.is_backup_test, table.get_boolean("backup_test"));
   RETURN_IF_ERROR(place_shards(table, config.cluster_map));
   RETURN_IF_ERROR(read_file_system_settings(table, config.cluster_map));
   return config;
+}
+
+Result<void> mark_backup_test(const std::filesystem::path& path) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  ASSIGN_OR_RETURN(std::string text, read_whole_file(path));
+  text.insert(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0, "backup_test = true\n");
+  if (!ConfigTable::parse(text, path)) {
+    return make_error(std::errc::invalid_argument, "path={:?} has `backup_test = false`",
+                      path.string());
+  }
+  return rewrite_file(path, text);
 }
 
 }  // namespace epochfs::config

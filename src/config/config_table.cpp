@@ -105,6 +105,14 @@ Result<uint64_t> ConfigTable::get_integer(std::string_view key, uint64_t minimum
   return *value;
 }
 
+Result<bool> ConfigTable::get_boolean(std::string_view key) const {
+  const std::optional<bool> value = (*state_->table)[key].value_exact<bool>();
+  if (!value && state_->table->contains(key)) {
+    return make_value_error(key, "expected true or false");
+  }
+  return value.value_or(false);
+}
+
 Result<std::string> ConfigTable::get_string(std::string_view key,
                                             std::optional<std::string_view> default_value) const {
   if (default_value && !state_->table->contains(key)) {

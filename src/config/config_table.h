@@ -32,6 +32,8 @@ class ConfigTable {
                                              std::optional<uint64_t> default_value = {}) const;
   [[nodiscard]] Result<std::string> get_string(
       std::string_view key, std::optional<std::string_view> default_value = {}) const;
+  // Returns false if the key is absent.
+  [[nodiscard]] Result<bool> get_boolean(std::string_view key) const;
   // These two return an empty list if the key is absent.
   [[nodiscard]] Result<std::vector<std::string>> get_strings(std::string_view key) const;
   [[nodiscard]] Result<std::vector<ConfigTable>> get_tables(std::string_view key) const;

@@ -9,6 +9,7 @@
 #include "base/descriptor_limit.h"
 #include "import/import_worker.h"
 #include "model/cluster_map.h"
+#include "model/restore_plan.h"
 #include "net/network_node.h"
 #include "net/revocation_survey.h"
 
@@ -204,7 +205,8 @@ Result<ImportProgress> import_tree(const ImportOptions& options) {
   ASSIGN_OR_RETURN(SourceObject source, open_source_root(options.source_path));
   ASSIGN_OR_RETURN(
       const std::unique_ptr<net::NetworkNode> network,
-      net::create_client_node({.credential_path = options.credential_path},
+      net::create_client_node({.credential_path = options.credential_path,
+                               .is_backup_test = is_backup_test(options.cluster_map)},
                               admin::list_unremoved_server_addresses(options.cluster_map)));
   if (!network->get_credential().may_act_as_root()) {
     return make_error(std::errc::operation_not_permitted,

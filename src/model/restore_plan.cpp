@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "model/cluster_map.h"
 
@@ -15,7 +16,16 @@ proto::ClusterMap apply_restore_plan(proto::ClusterMap map, const proto::Restore
   if (get_cluster_id(map) == plan.cluster_id()) {
     return map;
   }
+  std::vector<uint64_t> former_ids(map.restore_plan().replaced_cluster_ids().begin(),
+                                   map.restore_plan().replaced_cluster_ids().end());
+  former_ids.push_back(get_cluster_id(map));
   *map.mutable_restore_plan() = plan;
+  // The authority that wrote the plan may be older than the data, or a new one.
+  for (const uint64_t cluster_id : former_ids) {
+    if (!is_backup_test(map) && !replaces_cluster(map, cluster_id)) {
+      map.mutable_restore_plan()->add_replaced_cluster_ids(cluster_id);
+    }
+  }
   // Older releases check no cluster id.
   map.set_announced_format_version(kLatestFormatVersion);
   map.set_min_peer_format_version(kLatestFormatVersion);

@@ -33,13 +33,14 @@ Result<SyncMode> parse_sync_mode(std::string_view value) {
 }
 
 Result<fuse::Transport> parse_transport(std::string_view value) {
-  if (value == "auto") {
-    return fuse::Transport::kAutomatic;
+  if (value == "io_uring") {
+    return make_error(std::errc::not_supported,
+                      "this transport can leave processes that cannot be killed; use device");
   }
-  if (value != "io_uring" && value != "device") {
-    return make_error(std::errc::invalid_argument, "expected auto, io_uring or device");
+  if (value != "auto" && value != "device") {
+    return make_error(std::errc::invalid_argument, "expected auto or device");
   }
-  return value == "device" ? fuse::Transport::kDevice : fuse::Transport::kRing;
+  return fuse::Transport::kDevice;
 }
 
 Result<bool> parse_switch(std::string_view value) {
@@ -65,6 +66,8 @@ Result<void> apply_option(const std::string& option, MountOptions& options) {
     options.kernel_options.push_back(option);
     options.admits_all_users |= option == "allow_other";
     options.is_read_only = option == "ro" || (options.is_read_only && option != "rw");
+  } else if (option == "backup_test") {
+    options.is_backup_test = true;
   } else if (name == "subdir") {
     ASSIGN_OR_RETURN(options.subdirectory_names, parse_path(value));
   } else if (name == "open_requests") {
@@ -125,16 +128,15 @@ const char* const kMountOptionsHelp = R"(Mount options (-o):
   fold_time=DURATION       How long epochs wait to be folded (default: 5s)
   idle=on|off              Whether an unused mount lets the servers revoke its read leases
                            if it becomes unreachable (default: on)
-  transport=auto|io_uring|device
-                           How requests reach the daemon. auto is io_uring if the kernel has
-                           enabled it (default: $EPOCHFS_TRANSPORT, or else device)
+  transport=auto|device    How requests reach the daemon. Both mean the FUSE device
   busy_poll=DURATION       How long a thread polls the device for a request (default: 1ms,
                            or 0 with fewer than 4 CPUs)
   local_replies=on|off     Whether idle-priority threads wake callers on their own CPUs.
-                           On the device it needs busy_poll (default: on)
+                           It needs busy_poll (default: on)
   workers=COUNT            Limit on the threads that read the device (default: half of the
                            CPUs, at most 8)
   connect_timeout=DURATION How long to wait for the first session (default: 60s)
+  backup_test              Mount the test of a backup, and no other cluster
   allow_other              Admit all local users
   ro, suid, dev, noexec    As in mount(8))";
 

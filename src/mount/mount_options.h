@@ -34,13 +34,14 @@ struct MountOptions {
   std::optional<uint64_t> disk_cache_bytes;
   std::optional<Duration> fold_duration;
   bool may_become_idle = true;  // See ClientOptions::session_idle_timeout.
-  // kAutomatic shortens a saturated call from about 170 to 20 us. It becomes the default once all
-  // tests pass with it. See journal/ring-transport.md.
+  // kRing shortens a saturated call from about 170 to 20 us. No option selects it until all tests
+  // pass with it, and it leaves no unkillable process. See journal/ring-transport.md.
   fuse::Transport transport = fuse::Transport::kDevice;
   std::optional<Duration> busy_poll_duration;
   bool has_local_replies = true;  // See FuseChannelOptions.
   std::optional<uint32_t> worker_count;
   Duration connect_timeout = std::chrono::seconds(60);
+  bool is_backup_test = false;
   bool admits_all_users = false;
   std::vector<std::string> kernel_options;  // Passed to libfuse.
 };

@@ -18,6 +18,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
             proto::Role expected_role = {}, const proto::ConnectionHello& hello = {})
       : side_(side),
         expected_role_(expected_role),
+        is_backup_test_(context.is_backup_test),
         timer_(request.strand, request.deadline),
         handler_(std::move(request.handler)) {
     result_.stream = std::make_shared<TlsStream>(context, side, std::move(request.stream),
@@ -96,6 +97,15 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
       }
       result_.peer_credential = std::move(*credential);
       is_authenticated_ = true;
+      // A copy has the credentials of its original, and an address can pass from one to the other.
+      if (is_backup_test_ && !result_.stream->has_application_protocol()) {
+        return make_error(
+            std::errc::connection_refused,
+            "only the {} process belongs to the test of a backup. Each process of a "
+            "test needs `backup_test = true` in its cluster file, or the mount option "
+            "backup_test",
+            side_ == TlsStream::Side::kConnecting ? "connecting" : "listening");
+      }
     }
     return side_ == TlsStream::Side::kConnecting ? send_hello() : receive_hello();
   }
@@ -145,6 +155,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
 
   const TlsStream::Side side_;
   const proto::Role expected_role_;
+  const bool is_backup_test_;
   asio::steady_timer timer_;
   HandshakeHandler handler_;         // Empty once it has run.
   HandshakeQueue* queue_ = nullptr;  // Set until an incoming handshake has entered it.

@@ -148,7 +148,8 @@ class AsioNetworkNode final : public NetworkNode {
 }  // namespace
 
 Result<std::unique_ptr<NetworkNode>> NetworkNode::create(const NetworkNodeOptions& options) {
-  ASSIGN_OR_RETURN(TlsContext tls_context, load_tls_context(options.credential_path));
+  ASSIGN_OR_RETURN(TlsContext tls_context,
+                   load_tls_context(options.credential_path, options.is_backup_test));
   auto node =
       std::make_unique<AsioNetworkNode>(std::move(tls_context), choose_bulk_thread_count(options));
   if (!options.revocation_path.empty()) {

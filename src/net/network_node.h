@@ -21,6 +21,7 @@ struct NetworkNodeOptions {
   uint32_t bulk_thread_count = 0;
   std::filesystem::path revocation_path;  // Optional. See RevocationRegistry::use_file.
   bool adopts_revocations = true;         // Of the lists that servers send.
+  bool is_backup_test = false;            // No connection joins two nodes that differ in it.
 
   // If set, outgoing connections are shaped as this LinkConditions file says.
   std::filesystem::path link_conditions_path;

@@ -1,5 +1,9 @@
 #include "net/tls_context.h"
 
+#include <algorithm>
+#include <array>
+#include <span>
+
 #include "net/certificate.h"
 
 namespace epochfs::net {
@@ -8,10 +12,24 @@ namespace {
 constexpr const char* kCipherSuites = "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256";
 constexpr unsigned char kSessionIdContext = 1;
 constexpr long kMaxIncomingSessionCount = 16384;
+// In the wire format of ALPN: the name follows its length.
+constexpr auto kBackupTestProtocols = std::to_array<unsigned char>({4, 't', 'e', 's', 't'});
+
+int select_backup_test_protocol(SSL* /*session*/, const unsigned char** name,
+                                unsigned char* name_bytes, const unsigned char* offered_protocols,
+                                unsigned int offered_bytes, void* /*argument*/) {
+  if (!std::ranges::equal(std::span(offered_protocols, offered_bytes), kBackupTestProtocols)) {
+    return SSL_TLSEXT_ERR_NOACK;
+  }
+  *name_bytes = kBackupTestProtocols[0];
+  *name = &kBackupTestProtocols[1];
+  return SSL_TLSEXT_ERR_OK;
+}
 
 }  // namespace
 
-Result<TlsContext> load_tls_context(const std::filesystem::path& credential_path) {
+Result<TlsContext> load_tls_context(const std::filesystem::path& credential_path,
+                                    bool is_backup_test) {
   ASSIGN_OR_RETURN(const PemBundle bundle, read_pem_bundle(credential_path));
   if (!bundle.key || bundle.certificates.size() != 2) {
     return make_error(std::errc::invalid_argument,
@@ -41,6 +59,14 @@ Result<TlsContext> load_tls_context(const std::filesystem::path& credential_path
   SSL_CTX_set_session_cache_mode(settings, SSL_SESS_CACHE_SERVER);
   SSL_CTX_sess_set_cache_size(settings, kMaxIncomingSessionCount);
   SSL_CTX_set_read_ahead(settings, 1);  // One system call for a record's header and body.
+  context.is_backup_test = is_backup_test;
+  if (is_backup_test) {
+    SSL_CTX_set_alpn_select_cb(settings, select_backup_test_protocol, nullptr);
+    if (SSL_CTX_set_alpn_protos(settings, kBackupTestProtocols.data(),
+                                kBackupTestProtocols.size()) != 0) {
+      return make_openssl_error(std::errc::not_enough_memory, "cannot set the ALPN protocols");
+    }
+  }
   return context;
 }
 

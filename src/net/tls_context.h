@@ -16,9 +16,12 @@ namespace epochfs::net {
 struct TlsContext {
   OpenSslPointer<SSL_CTX, SSL_CTX_free> settings;
   proto::Credential credential;
+  bool is_backup_test = false;
   std::shared_ptr<TlsSessionCache> outgoing_sessions = std::make_shared<TlsSessionCache>();
 };
 
-[[nodiscard]] Result<TlsContext> load_tls_context(const std::filesystem::path& credential_path);
+// A handshake negotiates an application protocol (ALPN) only if both ends have `is_backup_test`.
+[[nodiscard]] Result<TlsContext> load_tls_context(const std::filesystem::path& credential_path,
+                                                  bool is_backup_test = false);
 
 }  // namespace epochfs::net

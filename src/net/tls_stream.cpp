@@ -95,6 +95,14 @@ Result<std::optional<proto::Credential>> TlsStream::continue_handshake() {
   return extract_credential(*certificate);
 }
 
+bool TlsStream::has_application_protocol() const {
+  const std::scoped_lock lock(mutex_);
+  const unsigned char* name = nullptr;
+  unsigned int name_bytes = 0;
+  SSL_get0_alpn_selected(session_.get(), &name, &name_bytes);
+  return name_bytes != 0;
+}
+
 Result<size_t> TlsStream::read_bytes(std::span<char> buffer) {
   const std::scoped_lock lock(mutex_);
   size_t total_bytes = 0;

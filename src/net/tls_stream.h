@@ -40,6 +40,8 @@ class TlsStream {
   // Returns the peer's credential once the handshake is complete, and nullopt if it must wait: for
   // kWrite if has_unsent_bytes, otherwise for kRead.
   [[nodiscard]] Result<std::optional<proto::Credential>> continue_handshake();
+  // After the handshake. See load_tls_context.
+  [[nodiscard]] bool has_application_protocol() const;
 
   // Returns the number of bytes decrypted into `buffer`, which is 0 if it would block. Reports an
   // error only after all bytes before it.

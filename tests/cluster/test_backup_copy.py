@@ -7,6 +7,7 @@ from contextlib import contextmanager
 
 import pytest
 from harness import EPOCHFS, run_epochfs, wait_until
+from posix_support import make_mount_command, needs_root
 
 
 @pytest.fixture
@@ -79,6 +80,33 @@ def test_a_command_for_the_copy_does_not_reach_the_original(grown_cluster, tmp_p
         grown_cluster.up()
         assert import_directory("/tree", tmp_path / "copy.toml").returncode == 0
     assert import_directory("/tree/child", grown_cluster.directory / "cluster.toml").returncode == 1
+
+
+@needs_root
+def test_a_command_or_mount_for_the_test_refuses_the_original(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1, shards=1, edges=0, mounts=0)
+    config_path = tmp_path / "test.toml"
+    config_text = (cluster.directory / "cluster.toml").read_text()
+    config_path.write_text(f"backup_test = true\n{config_text}")
+    credential_option = f"--credential={cluster.directory}/credentials/admin.pem"
+    (tmp_path / "mount").mkdir()
+
+    command = [*make_mount_command(cluster, tmp_path / "mount"), "-o"]
+    result = subprocess.run(
+        [*command, "backup_test,connect_timeout=2s"], capture_output=True, text=True
+    )
+    assert result.returncode == 1 and "test of a backup" in result.stderr
+    result = run_epochfs("admin", "status", "--config", config_path, credential_option, check=False)
+    assert result.returncode == 1 and "test of a backup" in result.stderr
+
+    cluster.down()
+    result = run_epochfs(
+        *("server", "--id=0", "--config", config_path, "--metrics=none"),
+        f"--data-directory={cluster.directory}/data/server-0",
+        f"--credential={cluster.directory}/credentials/server-0.pem",
+        check=False,
+    )
+    assert result.returncode == 1 and "was not applied" in result.stderr
 
 
 def test_a_copy_on_other_addresses_needs_a_restore(start_cluster, tmp_path):

@@ -31,6 +31,30 @@ std::string make_config_text(int server_count) {
   return text + "]\n";
 }
 
+TEST(ClusterConfig, MarkOfABackupTestKeepsTheRestOfTheFile) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "test.toml";
+  const std::filesystem::path link_path = directory.get_path() / "link.toml";
+  std::ofstream(path) << "\xEF\xBB\xBF# Comment\r\n"
+                      << make_config_text(1) << "[[site]]\nname = 'a'";
+  std::filesystem::permissions(path, std::filesystem::perms::owner_all);
+  std::filesystem::create_symlink(path, link_path);
+  EXPECT_FALSE(load_cluster_config(path).value().is_backup_test);
+
+  ASSERT_TRUE(mark_backup_test(link_path));
+
+  const ClusterConfig config = load_cluster_config(path).value();
+  EXPECT_TRUE(config.is_backup_test);
+  EXPECT_EQ(config.cluster_map.sites_size(), 1);
+  EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms::owner_all);
+
+  std::ofstream(path) << make_config_text(1) << "backup_test = false\n";
+  EXPECT_FALSE(mark_backup_test(path));
+  EXPECT_FALSE(load_cluster_config(path).value().is_backup_test);
+  EXPECT_THAT(load_text(make_config_text(1) + "backup_test = 'yes'").error().message,
+              HasSubstr("expected true or false"));
+}
+
 TEST(ClusterConfig, LoadsTheDocumentedExample) {
   const ClusterConfig config = load_cluster_config(EXAMPLE_CONFIG_PATH).value();
   const proto::ClusterMap& map = config.cluster_map;

@@ -23,10 +23,14 @@ TEST(MountOptions, LaterOptionsOverrideEarlierOnes) {
   EXPECT_THAT(options.kernel_options, testing::ElementsAre("allow_other"));
 }
 
+TEST(MountOptions, AutomaticTransportIsTheDevice) {
+  EXPECT_EQ(parse_mount_options({"transport=auto"}).value().transport, fuse::Transport::kDevice);
+}
+
 TEST(MountOptions, ErrorNamesTheOption) {
-  for (const char* option :
-       {"close=never", "sync", "memory_limit=1KiB", "busy_poll=x", "ro=1", "workers=0",
-        "subdir=", "subdir=a/..", "open_requests=no", "open_requests=off"}) {
+  for (const char* option : {"close=never", "sync", "memory_limit=1KiB", "busy_poll=x", "ro=1",
+                             "workers=0", "subdir=", "subdir=a/..", "open_requests=no",
+                             "open_requests=off", "transport=io_uring", "backup_test=no"}) {
     const Result<MountOptions> result = parse_mount_options({option});
     ASSERT_FALSE(result) << option;
     EXPECT_THAT(result.error().message, testing::HasSubstr(option));

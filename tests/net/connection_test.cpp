@@ -165,6 +165,28 @@ TEST_P(ConnectionTest, PeerOfAnotherAuthorityIsRejected) {
             std::errc::permission_denied);
 }
 
+TEST_P(ConnectionTest, BackupTestConnectsOnlyToItself) {
+  const auto make_test_options = [&](const std::string& name, proto::Role role) {
+    NetworkNodeOptions node_options = network.make_node_options(name, role);
+    node_options.is_backup_test = true;
+    return node_options;
+  };
+  TestNode test_client(make_test_options("test-client", proto::ROLE_CLIENT));
+  TestNode test_server(make_test_options("test-server", proto::ROLE_SERVER));
+
+  EXPECT_THAT(test_client.connect(options).errors.wait_for_value().message,
+              testing::HasSubstr("only the connecting process"));
+  options.address = test_server.get_connect_options().address;
+  EXPECT_THAT(client.connect(options).errors.wait_for_value().message,
+              testing::HasSubstr("only the listening process"));
+  // The second connection resumes the TLS session.
+  for (const uint64_t request_id : {1, 2}) {
+    TestEndpoint& outgoing = test_client.connect(options);
+    test_server.wait_for_connection().send_message(make_payload_message(request_id));
+    EXPECT_EQ(outgoing.messages.wait_for_value().request_id(), request_id);
+  }
+}
+
 TEST_P(ConnectionTest, MalformedAddressIsReportedThroughTheHandler) {
   for (const char* address : {"", "127.0.0.1", "127.0.0.1:65536", ":1"}) {
     options.address = address;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "model/cluster_map.h"
+#include "model/restore_plan.h"
 #include "proto/message.pb.h"
 
 namespace epochfs::server {
@@ -20,8 +21,9 @@ void ServerMonitor::send_probes(Duration interval) {
   for (ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
     MonitoredServer& server = servers_[server_id];
     const bool has_current_map = server.report.map_version() >= map_.version();
+    // In the test of a backup, a removed server still has its address in the original cluster.
     if (contains_server(map_.removed_server_ids(), server_id) &&
-        (has_current_map || server.silence >= kRemovalNoticeTimeout)) {
+        (has_current_map || is_backup_test(map_) || server.silence >= kRemovalNoticeTimeout)) {
       server.connection.reset();
       continue;
     }
