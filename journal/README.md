@@ -75,7 +75,7 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 - [Files larger than one server](large-files.md)
 - [Space](space.md)
 - [The space that cached pages need](held-space.md)
-- [Snapshots](snapshots.md) (not implemented)
+- [Snapshots](snapshots.md) (off: no command reads one)
 
 ## Replication and the network
 

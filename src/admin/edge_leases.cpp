@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -16,8 +17,9 @@ struct Link {
   InodeId parent_id = 0;
   std::string name;
 };
-using Links = std::map<InodeId, Link>;
-using LeasesByObject = std::map<InodeId, proto::EdgeLease>;
+using Links = std::multimap<InodeId, Link>;
+// A file has an element for each of its directories.
+using LeasesByObject = std::multimap<InodeId, proto::EdgeLease>;
 
 Result<proto::PathReport> send_query(AdminConnection& connection, const proto::PathQuery& query) {
   proto::Message request;
@@ -48,7 +50,7 @@ Result<LeasesByObject> read_leases(AdminConnection& connection,
     for (query.set_inode_id(make_id(shard_id, 1)); query.inode_id() != 0;) {
       ASSIGN_OR_RETURN(const proto::PathReport report, send_query(connection, query));
       for (const proto::EdgeLease& lease : report.edge_leases().leases()) {
-        leases[lease.inode_id()] = lease;
+        leases.emplace(lease.inode_id(), lease);
       }
       query.set_inode_id(report.edge_leases().next_inode_id());
     }
@@ -74,7 +76,7 @@ Result<Links> read_links(AdminConnection& connection, const LeasesByObject& leas
       do {
         ASSIGN_OR_RETURN(const proto::PathReport report, send_query(connection, query));
         for (const proto::Entry& entry : report.child_names().entries()) {
-          links[entry.child_id()] = {directory_id, entry.name()};
+          links.emplace(entry.child_id(), Link{directory_id, entry.name()});
         }
         if (const InodeId parent_id = report.child_names().parent_id();
             parent_id != 0 && !links.contains(directory_id)) {
@@ -87,8 +89,8 @@ Result<Links> read_links(AdminConnection& connection, const LeasesByObject& leas
   return links;
 }
 
-std::string format_path(const Links& links, InodeId inode_id) {
-  std::string path;
+// `path` is the part beneath `inode_id`.
+std::string format_path(const Links& links, InodeId inode_id, std::string path = {}) {
   // Links that were read at different times can form a cycle.
   for (size_t depth = 0; inode_id != kRootInodeId; ++depth) {
     const auto link = links.find(inode_id);
@@ -111,16 +113,25 @@ Result<std::vector<LeasedPath>> list_edge_leases(AdminConnection& connection,
   for (const auto& [inode_id, lease] : leases) {
     if (const auto parent = leases.find(lease.parent_id());
         parent == leases.end() || parent->second.session_id() != lease.session_id()) {
-      listed_leases[inode_id] = lease;
+      listed_leases.emplace(inode_id, lease);
     }
   }
   ASSIGN_OR_RETURN(const Links links, read_links(connection, listed_leases));
   std::vector<LeasedPath> paths;
   paths.reserve(listed_leases.size());
   for (const auto& [inode_id, lease] : listed_leases) {
-    paths.push_back({format_path(links, inode_id), lease.session_id()});
+    const auto [begin, end] = links.equal_range(inode_id);
+    if (begin == end) {
+      paths.push_back({format_path(links, inode_id), lease.session_id()});
+    }
+    for (const auto& [child_id, link] : std::ranges::subrange(begin, end)) {
+      if (link.parent_id == lease.parent_id()) {
+        paths.push_back({format_path(links, link.parent_id, "/" + link.name), lease.session_id()});
+      }
+    }
   }
   std::ranges::sort(paths);
+  paths.erase(std::ranges::unique(paths).begin(), paths.end());
   return paths;
 }
 

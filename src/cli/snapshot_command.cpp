@@ -15,8 +15,6 @@ using nlohmann::json;
 struct SnapshotArguments {
   std::filesystem::path path;
   std::string name;
-  Duration interval{};
-  uint32_t keep_count = 0;
   bool is_json = false;
 };
 
@@ -24,13 +22,9 @@ Result<json> send_request(const std::string& action, const SnapshotArguments& ar
   ASSIGN_OR_RETURN(const mount::OpenedPath path,
                    mount::open_path(std::filesystem::weakly_canonical(arguments.path),
                                     mount::OpenedPart::kWhole));
-  return mount::send_control_request(
-      path.object.mount, "snapshot",
-      {{"action", action},
-       {"name", absl::CEscape(arguments.name)},
-       {"interval_ms", arguments.interval / std::chrono::milliseconds(1)},
-       {"keep_count", arguments.keep_count}},
-      {path.descriptor.get()});
+  return mount::send_control_request(path.object.mount, "snapshot",
+                                     {{"action", action}, {"name", absl::CEscape(arguments.name)}},
+                                     {path.descriptor.get()});
 }
 
 void print_catalog(const json& catalog) {
@@ -43,19 +37,15 @@ void print_catalog(const json& catalog) {
                config::format_size_bytes(snapshot.at("retained_bytes")),
                absl::Utf8SafeCEscape(snapshot.at("name").get<std::string>()));
   }
-  if (const json& schedule = catalog.at("schedule"); !schedule.is_null()) {
-    fmt::print("\nSchedule: every {} s, keep {}\n", schedule.at("interval_ms").get<double>() / 1000,
-               schedule.at("keep_count").get<uint32_t>());
-  }
 }
 
 }  // namespace
 
 void add_snapshot_command(CLI::App& parent) {
-  CLI::App& command =
-      *parent.add_subcommand("snapshot", "Create, list, delete and schedule snapshots");
+  CLI::App& command = *parent.add_subcommand(
+      "snapshot", "List and delete the snapshots that release 0.4.0 has taken");
   command.require_subcommand(1);
-  command.footer("`epochfs clone --snapshot` gets files back from a snapshot.");
+  command.footer("No command can read a snapshot, so none can be created or scheduled.");
   const auto arguments = std::make_shared<SnapshotArguments>();
   const auto add_action = [&](const std::string& name,
                               const std::string& description) -> CLI::App& {
@@ -72,21 +62,10 @@ void add_snapshot_command(CLI::App& parent) {
     });
     return action;
   };
-  add_action("create", "Take a snapshot of the whole file system, and reserve its space")
-      .add_option("NAME", arguments->name, "An unused name")
-      ->required();
   add_action("list", "List the snapshots")
       .add_flag("--json", arguments->is_json, "Print one JSON object");
   add_action("delete", "Delete a snapshot; its space returns in the background")
       .add_option("NAME", arguments->name, "The snapshot")
-      ->required();
-  CLI::App& schedule = add_action("schedule", "Make the servers take and expire snapshots");
-  add_duration_option(schedule, "--every", arguments->interval, "The interval, at least 1s")
-      ->required();
-  schedule
-      .add_option("--keep", arguments->keep_count,
-                  "How many to keep; 0 ends the schedule and deletes its snapshots")
-      ->type_name("COUNT")
       ->required();
 }
 

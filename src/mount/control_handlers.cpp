@@ -242,7 +242,6 @@ ControlHandlers make_control_handlers(net::ThreadedRuntime& runtime, fuse::FuseA
   return {
       {"flush", make_handler(handle_flush)},
       {"fsck", make_handler(handle_fsck)},
-      {"job", make_handler(std::bind_front(handle_job, subdirectory_names))},
       {"metrics", handle_metrics},
       {"recover", make_handler(handle_recover)},
       {"resume", make_handler(handle_resume)},

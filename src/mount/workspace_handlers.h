@@ -11,7 +11,8 @@ namespace epochfs::mount {
 
 void handle_snapshot(fuse::FuseAdapter& adapter, const ControlRequest& request,
                      const ControlReplyCallback& on_reply);
-// Clones if the request has a destination, and otherwise removes the source.
+// Clones if the request has a destination, and otherwise removes the source. No control command
+// calls it, because the servers run no jobs. See journal/snapshots.md.
 void handle_job(const std::vector<std::string>& subdirectory_names, fuse::FuseAdapter& adapter,
                 const ControlRequest& request, const ControlReplyCallback& on_reply);
 

@@ -57,6 +57,9 @@ struct ShardNodeOptions {
   raft::ReplicaOptions replica;  // The node sets its `shard_id`, `server_id` and `placement`.
   // Lets the simulator compute what each snapshot must hold. May be null.
   std::function<void(const CommittedBatch&)> on_batch_committed;
+  // Off, because no command can read a snapshot. The simulator turns it on, since stored data can
+  // hold snapshots. See journal/snapshots.md.
+  bool may_create_snapshots = false;
   JobLauncher launch_job_worker;  // Without one, the node refuses jobs.
 };
 

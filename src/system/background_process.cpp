@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <climits>
 #include <cstdlib>
 
 #include "base/file_descriptor.h"
@@ -34,7 +35,7 @@ Result<void> run_in_background_process(
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) {
     return make_system_error("cannot create a pipe");
   }
-  const FileDescriptor read_end(pipe_ends[0]);
+  FileDescriptor read_end(pipe_ends[0]);
   FileDescriptor write_end(pipe_ends[1]);
   const pid_t pid = fork();
   if (pid < 0) {
@@ -42,6 +43,10 @@ Result<void> run_in_background_process(
   }
   char byte = 0;
   if (pid == 0) {
+    // The daemon would keep the locks and pipes of its caller.
+    read_end = FileDescriptor();
+    close_range(STDERR_FILENO + 1, write_end.get() - 1, 0);
+    close_range(write_end.get() + 1, UINT_MAX, 0);
     return daemon([&](const std::filesystem::path& log_path) {
       detach_from_terminal(log_path);
       std::ignore = write(write_end.get(), &byte, 1);

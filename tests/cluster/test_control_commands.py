@@ -1,10 +1,13 @@
 """Commands reach the daemon of the mount that holds their path."""
 
+import json
 import os
+import socket
 import stat
 import subprocess
 from contextlib import contextmanager
 
+import pytest
 from harness import run_epochfs
 from posix_support import (
     USER_ID,
@@ -33,6 +36,21 @@ def hold_control_connections(mount):
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, cwd="/") as user:
         assert user.stdout and user.stdout.readline()
         yield
+
+
+@needs_root
+@pytest.mark.parametrize("command", ["job", "snapshot"])
+def test_unfinished_features_are_refused(shared_cluster, command):
+    device = os.stat(shared_cluster.mounts[0]).st_dev
+    request = {"version": 1, "command": command, "arguments": {"action": "create", "name": "a"}}
+    directory = os.open(shared_cluster.mounts[0], os.O_PATH)
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(f"\0epochfs/{os.major(device)}:{os.minor(device)}")
+        socket.send_fds(connection, [f"{json.dumps(request)}\n".encode()], [directory])
+        os.close(directory)
+        reply = connection.recv(4096).decode()
+
+    assert ("does not know command" if command == "job" else "cannot be created") in reply
 
 
 def test_commands_follow_symlinks_to_another_mount(start_cluster, tmp_path):

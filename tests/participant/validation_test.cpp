@@ -66,6 +66,8 @@ std::vector<Defect> list_defects() {
       {"not within sequences", [](Creation& c) { c.status.mutable_version()->set_session_id(9); }},
       {"is invalid", [](Creation& c) { c.access.set_mode(010000); }},
       {"is invalid", [](Creation& c) { c.access.set_type(static_cast<proto::FileType>(99)); }},
+      {"only for clones", [](Creation& c) { c.status.set_origin_inode_id(5); }},
+      {"only for clones", [](Creation& c) { c.file.mutable_content_source(); }},
       {"holes with", [](Creation& c) { c.status.add_holes(0); }},
       {"punched_blocks", [](Creation& c) { c.file.mutable_punched_blocks()->Resize(2, 7); }},
       {"reserved_bytes", [](Creation& c) { c.status.set_reserved_bytes(UINT64_MAX); }},

@@ -203,7 +203,8 @@ void SimulatedCluster::add_server() {
           .leases = options_.lease_table_options,
           .packs = options_.pack_options,
           .replica = options_.replica_options,
-          .on_batch_committed = options_.on_batch_committed});
+          .on_batch_committed = options_.on_batch_committed,
+          .may_create_snapshots = true});
   hosts_[address] = &servers_.back();
   if (options_.delta_cache_bytes != 0) {
     servers_.back().start_cache_service({{.path = get_cache_path(servers_.back().get_address()),

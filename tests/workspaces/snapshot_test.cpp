@@ -175,5 +175,32 @@ TEST(Snapshot, ScheduleKeepsTheNewestAcrossALeaderChange) {
   EXPECT_EQ(get_used_bytes(writer), used_bytes);
 }
 
+TEST(Snapshot, ServersOnlyListAndDeleteStoredOnesByDefault) {
+  SimulatedCluster cluster({.server_count = 1, .replica_count = 1});
+  TestClient& writer = add_writer(cluster, "/tree");
+  const uint64_t used_bytes = get_used_bytes(writer);
+  ASSERT_OK(create_snapshot(cluster, "named"));
+  ASSERT_OK(schedule_snapshots(cluster, 2s, 10));
+  cluster.run_for(3s);
+  ASSERT_EQ(list_snapshots(cluster).size(), 3);
+
+  cluster.crash_all_servers();
+  cluster.get_server(0).get_server_options().may_create_snapshots =
+      server::ShardNodeOptions().may_create_snapshots;
+  cluster.restart_all_servers();
+  cluster.run_for(15s);
+
+  EXPECT_THAT(create_snapshot(cluster, "new"), FailsWith(std::errc::operation_not_supported));
+  EXPECT_THAT(schedule_snapshots(cluster, 2s, 1), FailsWith(std::errc::operation_not_supported));
+  const std::vector<proto::Snapshot> snapshots = list_snapshots(cluster);
+  EXPECT_EQ(snapshots.size(), 3);
+  for (const proto::Snapshot& snapshot : snapshots) {
+    ASSERT_OK(delete_snapshot(cluster, snapshot.number()));
+  }
+  cluster.run_for(10s);
+  EXPECT_THAT(list_snapshots(cluster), testing::IsEmpty());
+  EXPECT_EQ(get_used_bytes(writer), used_bytes);
+}
+
 }  // namespace
 }  // namespace epochfs

@@ -94,8 +94,8 @@ LeaderTerm::LeaderTerm(Runtime& runtime, raft::Replica& replica,
         .revocations = coordinator_->get_revocations(),
         .set_map = std::bind_front(&LeaderTerm::adopt_cluster_map, this),
         .reclaim_idle_space = std::bind_front(&ShardLedger::reclaim_idle_space, ledger_.get())});
-    snapshot_controller_ =
-        std::make_unique<SnapshotController>(*this, participant_->get_snapshots());
+    snapshot_controller_ = std::make_unique<SnapshotController>(
+        *this, participant_->get_snapshots(), options_.may_create_snapshots);
     jobs_ = std::make_unique<JobTable>(*this, *snapshot_controller_,
                                        coordinator_->get_revocations(), options_.launch_job_worker);
   }

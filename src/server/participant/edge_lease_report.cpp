@@ -75,17 +75,16 @@ proto::EdgeLeaseReport make_edge_lease_report(const ShardTables& tables, InodeId
       if (!tables.objects.read_inode(*inode_id, record)) {
         continue;
       }
-      const auto is_unlisted = [&, session_id = holder_id](InodeId parent_id) {
-        return tables.leases.get_mode(session_id, {parent_id, kStatusPosition}) !=
-               proto::LEASE_MODE_EDGE_BACKED;
-      };
-      const auto& parent_ids = record.access().parent_ids();
-      if (const auto parent_id = std::ranges::find_if(parent_ids, is_unlisted);
-          parent_id != parent_ids.end() || *inode_id == kRootInodeId) {
-        proto::EdgeLease& lease = *report.add_leases();
-        lease.set_session_id(holder_id);
-        lease.set_inode_id(*inode_id);
-        lease.set_parent_id(*inode_id == kRootInodeId ? 0 : *parent_id);
+      for (const InodeId parent_id : record.access().parent_ids()) {
+        if (*inode_id == kRootInodeId ||
+            tables.leases.get_mode(holder_id, {parent_id, kStatusPosition}) !=
+                proto::LEASE_MODE_EDGE_BACKED) {
+          proto::EdgeLease& lease = *report.add_leases();
+          lease.set_session_id(holder_id);
+          lease.set_inode_id(*inode_id);
+          lease.set_parent_id(*inode_id == kRootInodeId ? 0 : parent_id);
+          ++read_count;
+        }
       }
     }
   }

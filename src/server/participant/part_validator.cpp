@@ -148,6 +148,15 @@ Result<void> PartValidator::check_object_slice(uint64_t record_limit) {
 
 Result<void> PartValidator::begin_object(const proto::ObjectChange& change) {
   RETURN_IF_ERROR(load_expected_record(change));
+  // A mount repeats the stored origin, which release 0.4.0 has accepted from any client.
+  if (const InodeId origin_id = change.status().origin_inode_id();
+      change.has_content_source() ||
+      (origin_id != 0 && origin_id != record_.status().origin_inode_id())) {
+    return make_error(
+        std::errc::invalid_argument,
+        "content_source and origin_inode_id={} are only for clones, which are not supported",
+        origin_id);
+  }
   // Readers hold the same lease, and a time that equals the stored one may differ when it is
   // applied.
   if (rebased_change_ && !writer_.rights.may_write(record_.access())) {

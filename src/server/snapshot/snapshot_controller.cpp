@@ -49,9 +49,11 @@ void report_space_deletion(const proto::Snapshot& snapshot) {
 
 }  // namespace
 
-SnapshotController::SnapshotController(ShardContext& context, SnapshotService& root_service)
+SnapshotController::SnapshotController(ShardContext& context, SnapshotService& root_service,
+                                       bool may_create)
     : context_(context),
       root_service_(root_service),
+      may_create_(may_create),
       catalog_(
           load_message_record<proto::SnapshotCatalog>(context.get_records(), encode_catalog_key())
               .value_or(proto::SnapshotCatalog())),
@@ -70,6 +72,10 @@ Result<void> SnapshotController::handle_request(const proto::SnapshotRequest& re
     return make_error(std::errc::operation_not_supported,
                       "snapshots need format_version={}; finish the upgrade of the cluster",
                       kSnapshotFormatVersion);
+  }
+  if (!may_create_ && (request.has_create() || request.has_schedule())) {
+    return make_error(std::errc::operation_not_supported,
+                      "snapshots cannot be created or scheduled, because no command can read one");
   }
   if (request.has_create()) {
     RETURN_IF_ERROR(request_creation(request.create()));
@@ -141,16 +147,19 @@ Result<void> SnapshotController::set_schedule(const proto::SnapshotSchedule& sch
   return {};
 }
 
+bool SnapshotController::is_schedule_running() const {
+  return may_create_ && catalog_.schedule().keep_count() != 0;
+}
+
 void SnapshotController::start_timer() {
   Duration delay = kPollInterval;
-  if (catalog_.schedule().keep_count() != 0) {
+  if (is_schedule_running()) {
     const Duration age(context_.get_runtime().get_wall_time_ns() -
                        catalog_.last_scheduled_time_ns());
     delay = std::clamp<Duration>(std::chrono::milliseconds(catalog_.schedule().interval_ms()) - age,
                                  100ms, kPollInterval);
   }
-  if (!timer_.is_pending() &&
-      (catalog_.schedule().keep_count() != 0 || !catalog_.snapshots().empty())) {
+  if (!timer_.is_pending() && (is_schedule_running() || !catalog_.snapshots().empty())) {
     timer_.start_once(delay, [this] {
       run_schedule();
       publish_catalog();
@@ -161,7 +170,7 @@ void SnapshotController::start_timer() {
 void SnapshotController::run_schedule() {
   Runtime& runtime = context_.get_runtime();
   const int64_t time_ns = runtime.get_wall_time_ns();
-  if (catalog_.schedule().keep_count() == 0 || std::ranges::any_of(requested_, is_scheduled) ||
+  if (!is_schedule_running() || std::ranges::any_of(requested_, is_scheduled) ||
       std::chrono::abs(Duration(time_ns - catalog_.last_scheduled_time_ns())) <
           std::chrono::milliseconds(catalog_.schedule().interval_ms())) {
     return;
@@ -374,7 +383,9 @@ proto::Message SnapshotController::make_reply(const Filter& is_listed) const {
   }
   proto::Message reply;
   proto::SnapshotCatalog& catalog = *reply.mutable_snapshot_catalog();
-  *catalog.mutable_schedule() = catalog_.schedule();
+  if (is_schedule_running()) {
+    *catalog.mutable_schedule() = catalog_.schedule();
+  }
   for (const proto::Snapshot& snapshot : catalog_.snapshots()) {
     if (is_complete(snapshot) && is_listed(snapshot)) {
       (*catalog.add_snapshots() = snapshot).set_retained_bytes(retained_bytes[snapshot.number()]);

@@ -19,7 +19,8 @@ namespace epochfs::server {
 class SnapshotController {
  public:
   // No shard sees a number before `root_service`, so every new session gets the latest one.
-  SnapshotController(ShardContext& context, SnapshotService& root_service);
+  // Without `may_create`, it only lists and deletes snapshots, and a stored schedule does not run.
+  SnapshotController(ShardContext& context, SnapshotService& root_service, bool may_create);
 
   // The caller checks that the sender may act as root.
   [[nodiscard]] Result<void> handle_request(const proto::SnapshotRequest& request,
@@ -38,6 +39,7 @@ class SnapshotController {
 
   [[nodiscard]] Result<void> request_creation(const proto::CreateSnapshotRequest& request);
   [[nodiscard]] Result<void> set_schedule(const proto::SnapshotSchedule& schedule);
+  [[nodiscard]] bool is_schedule_running() const;
   void start_timer();
   void run_schedule();
 
@@ -62,6 +64,7 @@ class SnapshotController {
 
   ShardContext& context_;
   SnapshotService& root_service_;
+  const bool may_create_;
   proto::SnapshotCatalog catalog_;
   std::vector<proto::Snapshot> requested_;      // Not cut yet.
   std::map<uint64_t, RequesterGroup> waiters_;  // By request id.
