@@ -1,6 +1,6 @@
 # Bug 837: concurrent imports abort each other
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -28,4 +28,4 @@ The publication of an unfinished file follows from the code; no run showed it.
 ## Cost
 
 An import that loses a file exits with status 1. One that loses the creation of a directory still stops, and names it.
-Concurrent imports can leave the names of one file on two equal copies, until the import is repeated.
+Concurrent imports could still split hard links, until the fix of bug 3048.

@@ -59,6 +59,12 @@ Duration BlockingClient::get_remaining_lease_duration() {
   return duration;
 }
 
+Result<void> BlockingClient::check_handle_locks(uint64_t file_handle) {
+  Result<void> result;
+  runtime_.run_serialized([&] { result = client_->check_handle_locks(file_handle); });
+  return result;
+}
+
 template <typename Value, typename Start>
 Result<Value> BlockingClient::wait_for_callback(const Start& start) {
   Result<Value> result;

@@ -52,6 +52,7 @@ class BlockingClient {
   Result<void> flush_mutations();
   [[nodiscard]] client::ClientStatus get_status();
   [[nodiscard]] Duration get_remaining_lease_duration();
+  Result<void> check_handle_locks(uint64_t file_handle);
   // Needs a session.
   Result<proto::ClusterStatusReply> get_cluster_status();
   Result<client::CheckReport> check_file_system();

@@ -13,6 +13,7 @@
 #include <memory>
 #include <span>
 #include <tuple>
+#include <utility>
 
 #include "base/serialization.h"
 #include "client/attribute_conversion.h"
@@ -212,6 +213,7 @@ Result<SourceObject> open_source_path(std::string_view path, mode_t type_bits) {
 SourceReader::SourceReader(const SourceObject& file, std::string& buffer)
     : descriptor_(file.descriptor.get()),
       size_bytes_(file.attributes.st_size),
+      modification_time_ns_(client::get_time_ns(file.attributes.st_mtim)),
       buffer_(buffer),
       extent_end_offset_(size_bytes_ <= kBlockBytes && file.attributes.st_blocks != 0 ? size_bytes_
                                                                                       : 0) {}
@@ -241,6 +243,18 @@ Result<SourceReader::Chunk> SourceReader::read_chunk() {
 Result<void> SourceReader::find_next_extent() {
   const off_t data_offset = lseek(descriptor_, static_cast<off_t>(offset_), SEEK_DATA);
   if (data_offset < 0 && errno == ENXIO) {
+    // That is a final hole, or the end of a file that was truncated, and perhaps extended again.
+    struct stat attributes{};
+    if (fstat(descriptor_, &attributes) != 0) {
+      return make_system_error("cannot examine it");
+    }
+    if (std::cmp_less(attributes.st_size, size_bytes_) ||
+        client::get_time_ns(attributes.st_mtim) != modification_time_ns_) {
+      return make_error(
+          std::errc::resource_unavailable_try_again,
+          "it changed during the import, and had no data at offset={}, before its size_bytes={}",
+          offset_, size_bytes_);
+    }
     offset_ = extent_end_offset_ = size_bytes_;
     return {};
   }

@@ -66,6 +66,7 @@ class SourceReader {
 
   int descriptor_;
   uint64_t size_bytes_;
+  int64_t modification_time_ns_;
   std::string& buffer_;
   uint64_t offset_ = 0;
   uint64_t extent_end_offset_;

@@ -1,4 +1,5 @@
 #include "import/tree_import.h"
+#include "import/destination_lock.h"
 
 #include <fcntl.h>
 
@@ -46,12 +47,14 @@ Result<SourceObject> open_source_root(const fs::path& path) {
 }
 
 // Returns the id of the directory `path`, or of a directory that it creates for `access`.
-Result<InodeId> prepare_destination(TargetWriter writer, const fs::path& path,
-                                    const proto::Access& access) {
+Result<InodeId> prepare_destination(TargetWriter writer, DestinationLock& lock,
+                                    const fs::path& path, const proto::Access& access) {
   const fs::path relative_path = (fs::path("/") / path / "").lexically_normal().relative_path();
   ASSIGN_OR_RETURN(TargetObject directory, writer.get_object(kRootInodeId));
   fs::path walked_path;
   for (const fs::path& name : relative_path.parent_path()) {
+    RETURN_IF_ERROR(
+        lock.lock_directory(directory.inode_id, proto::LOCK_MODE_SHARED, "/" / walked_path));
     walked_path /= name;
     ASSIGN_OR_RETURN(std::optional<TargetObject> child,
                      writer.find_entry(directory.inode_id, name.string()));
@@ -83,10 +86,11 @@ class TreeImport {
 
   Result<void> copy_tree(SourceObject source) {
     RETURN_IF_ERROR(open_session(0));
+    DestinationLock lock(*sessions_[0].client, [this] { return state_.get_queue().is_stopped(); });
     EntryGroup root;
     RETURN_IF_ERROR(run_phase([&](size_t index) -> Result<void> {
       if (index == 0) {
-        ASSIGN_OR_RETURN(root, import_root(sessions_[index], std::move(source)));
+        ASSIGN_OR_RETURN(root, import_root(sessions_[index], lock, std::move(source)));
       }
       return {};
     }));
@@ -94,8 +98,12 @@ class TreeImport {
     std::erase_if(sessions_, [](const ImportSession& session) { return !session.importer; });
     RETURN_IF_ERROR(
         run_phase([this](size_t index) { return sessions_[index].importer->create_links(); }));
-    return run_phase([this](size_t index) {
-      return index == 0 ? sessions_[index].importer->apply_deferred_accesses() : Result<void>();
+    return run_phase([&](size_t index) -> Result<void> {
+      if (index != 0) {
+        return {};
+      }
+      RETURN_IF_ERROR(sessions_[index].importer->apply_deferred_accesses());
+      return lock.check_locks();
     });
   }
 
@@ -147,10 +155,13 @@ class TreeImport {
     return sessions_[index].client->flush_mutations();
   }
 
-  Result<EntryGroup> import_root(const ImportSession& session, SourceObject source) {
+  Result<EntryGroup> import_root(const ImportSession& session, DestinationLock& lock,
+                                 SourceObject source) {
     ASSIGN_OR_RETURN(const InodeId inode_id,
-                     prepare_destination(TargetWriter(*session.client), options_.destination_path,
-                                         source.access));
+                     prepare_destination(TargetWriter(*session.client), lock,
+                                         options_.destination_path, source.access));
+    RETURN_IF_ERROR(
+        lock.lock_directory(inode_id, proto::LOCK_MODE_EXCLUSIVE, options_.destination_path));
     TargetDirectory destination{.inode_id = inode_id, .source_path = options_.source_path};
     return session.importer->import_directory(destination, "", std::move(source));
   }

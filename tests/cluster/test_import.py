@@ -124,6 +124,34 @@ def test_interrupted_import_resumes(start_cluster, source, signal_number):
     cluster.check_file_system(0)
 
 
+@pytest.mark.parametrize("other_destination", ["copy", "copy/child", "."])
+def test_an_import_waits_for_one_with_an_overlapping_destination(
+    start_cluster, source, tmp_path, other_destination
+):
+    cluster = start_cluster(servers=1, edges=0, mounts=1, rtt="0ms", lease="120s")
+    (source / "copy/child").mkdir(parents=True)
+    (source / "copy/child/file").write_text("content")
+    import_tree(cluster, source / "copy", "copy")
+    (cluster.mounts[0] / "copy/child/file").write_text("changed")
+
+    # Whichever import starts first waits for the lease of the stopped mount.
+    cluster.signal_node("mount-0", signal.SIGSTOP)
+    with open(tmp_path / "log", "a") as log:
+        processes = [
+            subprocess.Popen(
+                [EPOCHFS, *get_import_arguments(cluster, source / path, path)], stderr=log
+            )
+            for path in ("copy", other_destination)
+        ]
+    try:
+        wait_until(lambda: "waiting for another import" in (tmp_path / "log").read_text())
+    finally:
+        cluster.signal_node("mount-0", signal.SIGCONT)
+
+    assert [process.wait() for process in processes] == [0, 0]
+    assert (cluster.mounts[0] / "copy/child/file").read_text() == "content"
+
+
 def test_unreadable_paths_are_named_and_the_rest_is_imported(shared_cluster, source, destination):
     (source / "closed").mkdir(0o000)
     (source / "secret\n").touch(0o000)
