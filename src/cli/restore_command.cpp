@@ -72,12 +72,16 @@ Result<void> restore_directory(const std::filesystem::path& directory,
   if (replica_paths.empty() && !std::filesystem::exists(directory / "cluster-map")) {
     return make_error(std::errc::invalid_argument, "it is not the data directory of a server");
   }
+  // The tool that made the copy may have left it in the page cache.
+  RETURN_IF_ERROR(storage::File::open_path(directory, O_RDONLY | O_DIRECTORY)
+                      .and_then(&storage::File::sync_file_system));
   std::vector<storage::File> locks;
   for (const std::filesystem::path& path : replica_paths) {
     ASSIGN_OR_RETURN(storage::File lock, storage::File::open_path(path, O_RDONLY | O_DIRECTORY));
     if (!lock.lock_exclusively()) {
       return make_error(std::errc::device_or_resource_busy, "a server is running on it");
     }
+    RETURN_IF_ERROR(lock.sync_file_system());  // It may be on another disk.
     locks.push_back(std::move(lock));
   }
   return config::restore_cluster_maps(directory, file_map, plan);
@@ -87,10 +91,12 @@ Result<void> restore_directory(const std::filesystem::path& directory,
 Result<void> assign_cluster_id(const std::filesystem::path& directory,
                                const proto::ClusterMap& file_map, const proto::RestorePlan& plan) {
   ASSIGN_OR_RETURN(const auto replica_paths, config::list_replica_paths(directory));
-  if (!replica_paths.empty() || std::filesystem::exists(directory / "cluster-map")) {
+  if (!replica_paths.empty() || (std::filesystem::exists(directory / "cluster-map") &&
+                                 !config::is_restore_pending(directory, plan))) {
     return make_error(std::errc::directory_not_empty,
                       "--emptied needs a data directory without a replica or a cluster map");
   }
+  RETURN_IF_ERROR(config::begin_restore(directory, plan));
   return config::store_cluster_map(directory, apply_restore_plan(file_map, plan));
 }
 

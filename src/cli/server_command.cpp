@@ -21,6 +21,7 @@
 #include "server/shard_metrics.h"
 #include "shared_cache/cache_service.h"
 #include "storage/disk_budget.h"
+#include "storage/file.h"
 
 namespace epochfs::cli {
 namespace {
@@ -205,6 +206,8 @@ Result<void> run_server(const ServerOptions& options) {
                         server_id, address);
     }
   }
+  RETURN_IF_ERROR(
+      storage::remove_durably(options.daemon.data_directory / config::kPendingRestoreFileName));
   RETURN_IF_ERROR(host.start_nodes());
   RETURN_IF_ERROR(daemon.network->start_listening());
   const MetricSource metrics([&](MetricList& list) {

@@ -193,6 +193,17 @@ Result<std::optional<proto::ClusterMap>> load_newest_cluster_map(
   return newest_map;
 }
 
+Result<void> begin_restore(const std::filesystem::path& data_directory,
+                           const proto::RestorePlan& plan) {
+  return replace_file(data_directory / kPendingRestoreFileName, std::to_string(plan.cluster_id()));
+}
+
+bool is_restore_pending(const std::filesystem::path& data_directory,
+                        const proto::RestorePlan& plan) {
+  return read_whole_file(data_directory / kPendingRestoreFileName) ==
+         std::to_string(plan.cluster_id());
+}
+
 Result<void> restore_cluster_maps(const std::filesystem::path& data_directory,
                                   const proto::ClusterMap& file_map,
                                   const proto::RestorePlan& plan) {
@@ -203,12 +214,17 @@ Result<void> restore_cluster_maps(const std::filesystem::path& data_directory,
                       "the backup differs from the cluster file in the number of servers, "
                       "shard_count or replica_count");
   }
+  // The map of the server is written last.
+  if (get_cluster_id(server_map) == plan.cluster_id() && is_restore_pending(data_directory, plan)) {
+    return {};
+  }
   RETURN_IF_ERROR(check_restore_plan(server_map, plan));
   if (stored_map && plan.replaced_cluster_ids().empty()) {
     RETURN_IF_ERROR(check_test_addresses(*stored_map, file_map));
   }
   ASSIGN_OR_RETURN(auto directories, list_replica_paths(data_directory));
   directories.push_back(data_directory);
+  RETURN_IF_ERROR(begin_restore(data_directory, plan));
   for (const std::filesystem::path& directory : directories) {
     ASSIGN_OR_RETURN(const auto map, load_stored_cluster_map(directory));
     RETURN_IF_ERROR(store_cluster_map(

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "base/result.h"
@@ -30,6 +31,14 @@ namespace epochfs::config {
 // Returns the newest map of a server and its replicas. Fails if two of them have diverged.
 [[nodiscard]] Result<std::optional<proto::ClusterMap>> load_newest_cluster_map(
     const std::filesystem::path& data_directory);
+
+// A restore is pending from begin_restore until the server starts and removes this file. Until then
+// the data has no history under the plan's cluster id, so that plan may be applied again.
+inline constexpr std::string_view kPendingRestoreFileName = "restore-pending";
+[[nodiscard]] Result<void> begin_restore(const std::filesystem::path& data_directory,
+                                         const proto::RestorePlan& plan);
+[[nodiscard]] bool is_restore_pending(const std::filesystem::path& data_directory,
+                                      const proto::RestorePlan& plan);
 
 // Applies `plan` to each map in the data directory of a stopped server. `file_map` is that of the
 // restored cluster's file. It can be repeated after an interruption.

@@ -147,4 +147,9 @@ def test_restore_refuses_bad_input_and_changes_nothing(start_cluster, tmp_path):
     assert "other addresses than the original" in error
     assert (data_directory / "cluster-map").read_bytes() == original_map
     assert run_restore(data_directory) == ""
+    restored_map = (data_directory / "cluster-map").read_bytes()
+    assert run_restore(data_directory) == ""  # As after an interruption at a later directory.
+    assert (data_directory / "cluster-map").read_bytes() == restored_map
+    cluster.up()
+    cluster.down()
     assert "needs a new plan" in run_restore(data_directory)
