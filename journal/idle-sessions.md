@@ -22,8 +22,8 @@ Dropping all leases after a revocation would be simpler than storing the recalls
 
 Exclusive leases of an idle session could be revoked by the same argument, but it can still destroy an orphan when the kernel forgets it.
 
-**A suspend** ends the session. NetworkManager stops the link before `systemd-sleep` runs its hooks, so a dispatcher script runs the same hook
-earlier. Neither was tested with a real suspend: the test runs the packaged sleep hook by hand.
+**A suspend** ends the session. NetworkManager stops the link before `systemd-sleep` runs its hooks, so a dispatcher script runs earlier. In 0.4.0 it
+ended the session too, and calls then waited where the kernel cannot freeze them (bug 3070). It now only saves, and retains the open files (bug 3013).
 
 ## Results
 

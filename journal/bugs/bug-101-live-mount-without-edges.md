@@ -22,7 +22,7 @@ longer does.
 
 ## What remains
 
-A mount with uncommitted mutations still waits for its edges.
+A mount with uncommitted mutations still waited for its edges, until the fix of bug 3074.
 
 ## Tests
 

@@ -30,7 +30,7 @@ class SessionClient final : public Client {
         inspector_(runtime, sessions_) {}
 
   OperationId run_operation(Attempt attempt) override {
-    return sessions_.get_operations().run_operation(std::move(attempt));
+    return sessions_.run_operation(std::move(attempt));
   }
 
   bool cancel_operation(OperationId operation_id) override {
@@ -167,11 +167,16 @@ class SessionClient final : public Client {
     return session != nullptr ? session->lease.begin_cache_timeout() : Duration::zero();
   }
 
-  void suspend_session(Duration max_duration, std::function<void(Result<void>)> on_done) override {
-    sessions_.suspend_session(max_duration, std::move(on_done));
+  void suspend_session(const SuspendOptions& options,
+                       std::function<void(Result<void>)> on_done) override {
+    sessions_.get_suspender().start_suspend(options, std::move(on_done));
   }
 
-  void resume_session() override { sessions_.resume_session(); }
+  void resume_session() override { sessions_.get_suspender().end_suspend(); }
+
+  [[nodiscard]] bool is_updating_open_files() const override {
+    return sessions_.is_updating_open_files();
+  }
 
   [[nodiscard]] Duration get_remaining_lease_duration() const override {
     const Session* session = sessions_.get_session();

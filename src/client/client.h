@@ -62,6 +62,14 @@ struct ClientOptions {
   std::optional<Duration> session_idle_timeout;
 };
 
+struct SuspendOptions {
+  // The client then resumes by itself. The clock counts a sleep, so this ends only a suspend that
+  // has failed without a call of resume_session.
+  Duration max_duration = std::chrono::seconds(30);
+  // Set it if the network stops before the processes do. Their calls could not open a new session.
+  bool keeps_session = false;
+};
+
 // A cache above the client, such as the kernel's. No method may call the client before it returns.
 class UpperCache {
  public:
@@ -178,6 +186,9 @@ class Client {
   // Whether this client has recently used locks on `target`.
   [[nodiscard]] virtual bool is_lock_target(const LockTarget& target) const = 0;
 
+  // Whether a new session still updates the open files in the UpperCache. An answer to a program
+  // could then show a later epoch than those files do. This ends within 2 s.
+  [[nodiscard]] virtual bool is_updating_open_files() const = 0;
   // How long the leases stay usable without a further renewal.
   [[nodiscard]] virtual Duration get_remaining_lease_duration() const = 0;
   // Call it for each answer that an UpperCache keeps. Returns the limit on that time, which is at
@@ -202,11 +213,14 @@ class Client {
   // root.
   virtual void check_file_system(std::function<void(Result<CheckReport>)> on_done) = 0;
 
-  // Flushes, then ends the session. Calls wait until resume_session, or for `max_duration`. Fails
-  // with EBUSY if that would lose a lock or a store to a mapping.
-  virtual void suspend_session(Duration max_duration,
+  // Prepares for a sleep of the machine, without changing any later answer. It writes back and
+  // flushes, and makes the servers retain the open files. It then ends the session, unless calls
+  // keep using it. The next call that needs a session opens one. Fails with EBUSY if the end would
+  // lose a lock or a store to a mapping, and with ETIMEDOUT if the servers do not answer.
+  virtual void suspend_session(const SuspendOptions& options,
                                std::function<void(Result<void>)> on_done) = 0;
-  // Also fails an unfinished suspend_session.
+  // Ends that retention once a session has leased the files. Also fails an unfinished
+  // suspend_session.
   virtual void resume_session() = 0;
   // Sends an idempotent request that belongs to no session to the leader of a shard, and repeats it
   // until it is answered. A Failure arrives as an error. Fails before the first session.

@@ -28,9 +28,8 @@ void HomeShardMover::update_shard_count(uint32_t shard_count) {
 
 void HomeShardMover::move_if_idle() {
   const Sequence sequence = session_.pipeline.get_accepted_sequence();
-  if (std::exchange(last_seen_sequence_, sequence) == sequence &&
-      session_.pipeline.get_committed_sequence() == sequence && session_.lease.is_valid() &&
-      session_.locks.list_held_locks().empty() && handlers_.is_unused()) {
+  if (std::exchange(last_seen_sequence_, sequence) == sequence && session_.lease.is_valid() &&
+      handlers_.is_unused() && !session_.find_loss_at_end()) {
     PROBE("client.home_shard_move");
     ++session_.context.counters.home_shard_move_count;
     timer_.cancel();

@@ -59,6 +59,9 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
       references(environment.references),
       paths(environment.paths) {
   context.find_oldest_recall = [this] { return recalls.find_oldest_recall(); };
+  context.find_recoverable_sequence = [this] {
+    return is_closing ? std::nullopt : std::optional(pipeline.get_last_returned_sequence());
+  };
   link->set_handlers({
       .on_notification =
           [this,
@@ -97,6 +100,19 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
       list_edge_addresses(opened.cluster_map, context.options.site_name));
   lease.renew_session();
   allocator.request_ids();
+}
+
+std::optional<SessionLoss> Session::find_loss_at_end() const {
+  if (!locks.list_held_locks().empty()) {
+    return SessionLoss::kLock;
+  }
+  if (!cache.get_page_reservations().empty()) {
+    return SessionLoss::kPages;
+  }
+  if (pipeline.get_accepted_sequence() > pipeline.get_committed_sequence()) {
+    return SessionLoss::kMutation;
+  }
+  return std::nullopt;
 }
 
 void Session::add_status(ClientStatus& status) const {

@@ -11,6 +11,7 @@
 #include "client/cache/office_publisher.h"
 #include "client/epoch/access_grant_log.h"
 #include "client/epoch/epoch_pipeline.h"
+#include "client/epoch/epoch_supplier.h"
 #include "client/epoch/pending_mutations.h"
 #include "client/lease/inode_allocator.h"
 #include "client/lease/lease_acquirer.h"
@@ -58,12 +59,17 @@ struct SessionEnvironment {
   std::function<bool(uint64_t)> is_process_waiting;              // The same.
 };
 
+enum class SessionLoss : uint8_t { kLock, kPages, kMutation };
+
 // The components of one session, wired together. Only the disk cache outlives it.
 struct Session {
   Session(const SessionEnvironment& environment, OpenedSession opened);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
 
+  // Returns nothing if the end of the session would lose no mutation, store or lock. The caller
+  // must also protect the open files.
+  [[nodiscard]] std::optional<SessionLoss> find_loss_at_end() const;
   // Fills in the fields that describe the session.
   void add_status(ClientStatus& status) const;
   // Reports that the current mutation may let a user reach `inode`.
@@ -81,6 +87,7 @@ struct Session {
 
   proto::Credential credential;
   CredentialRights rights{credential};
+  bool is_closing = false;  // The client gives up the uncommitted epochs.
   std::unique_ptr<ShardLink> link;
   SessionContext context;
   SessionLease lease;
@@ -88,6 +95,7 @@ struct Session {
   BlockCache blocks;
   ObjectCache cache;
   EpochPipeline pipeline;
+  EpochSupplier supplier{context, pipeline.get_backlog()};
   AccessGrantLog access_grants;
   ShardRequester requester;
   PendingMutations pending_mutations;

@@ -44,7 +44,8 @@ struct SessionContext {
   std::string delta_secret{};                                // The same.
   bool is_uploading = false;                                 // A batch is not committed yet.
   std::function<std::optional<proto::UnansweredRecall>()> find_oldest_recall{};
-  std::function<bool()> may_become_idle;  // See IdleState.
+  std::function<std::optional<Sequence>()> find_recoverable_sequence{};  // For the renewals.
+  std::function<bool()> may_become_idle;                                 // See IdleState.
   Task invalidate_upper_cache;
 
   // The shares of the memory limit. The remainder covers batches and replies in flight.

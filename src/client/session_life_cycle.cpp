@@ -108,6 +108,7 @@ void SessionLifeCycle::shut_down(std::function<void(Result<void>)> on_done) {
     if (result || result.error().code != kWouldBlock) {
       runtime_.post_task(lifetime_.guard_callback([this] {
         if (session_) {
+          retainer_.release_files(*session_);
           session_->publisher.flush_files([this] { close_session("the client shut down"); });
         } else {
           finish_shutdown();
@@ -117,60 +118,58 @@ void SessionLifeCycle::shut_down(std::function<void(Result<void>)> on_done) {
   });
 }
 
-void SessionLifeCycle::suspend_session(Duration max_duration,
-                                       std::function<void(Result<void>)> on_done) {
-  finish_suspend(make_error(std::errc::operation_canceled, "another suspend has started"));
-  on_suspended_ = std::move(on_done);
-  resume_timer_.start_once(max_duration, [this] { resume_session(); });
-  flush_before_suspend();
+Client::OperationId SessionLifeCycle::run_operation(Client::Attempt attempt) {
+  const Client::OperationId operation_id = operations_.run_operation(std::move(attempt));
+  if (operation_id != 0) {
+    end_suspension();
+  }
+  return operation_id;
 }
 
-void SessionLifeCycle::flush_before_suspend() {
-  operations_.run_operation([this, on_flushed = suspend_lifetime_.guard_callback(
-                                       [this] { close_for_suspend(); })](Operation& operation) {
-    if (const Result<void> result = operation.flush_mutations();
-        result || result.error().code != kWouldBlock) {
-      runtime_.post_task(on_flushed);
+SessionSuspender::Handlers SessionLifeCycle::make_suspender_handlers() {
+  return {.list_open_files = [this] { return list_open_files(); },
+          .stop_sessions = [this] { stop_sessions(); },
+          .on_resumed =
+              [this] {
+                end_suspension();
+                release_retained_files();
+              }};
+}
+
+// The kernel opens no descriptor for O_PATH or a working directory, but forgets each other orphan.
+std::vector<InodeId> SessionLifeCycle::list_open_files() const {
+  std::vector<InodeId> inode_ids;
+  for (const auto& [inode_id, count] : references_) {
+    if (callbacks_.upper_cache == nullptr || !options_.knows_open_files ||
+        callbacks_.upper_cache->is_file_open(inode_id) ||
+        session_->relinquisher.is_reported_orphan(inode_id) ||
+        retainer_.may_be_retained(inode_id)) {
+      inode_ids.push_back(inode_id);
     }
-  });
+  }
+  return inode_ids;
 }
 
-void SessionLifeCycle::close_for_suspend() {
-  Result<void> result = gate_.check_nothing_discarded();
-  if (result && session_ &&
-      (!session_->locks.list_held_locks().empty() || lock_reclaimer_.has_suspended_locks() ||
-       !session_->cache.get_page_reservations().empty())) {
-    result = make_error(std::errc::device_or_resource_busy,
-                        "session_id={} holds a file lock or writable pages",
-                        session_->context.session_id);
-  }
-  if (!result) {
-    finish_suspend(result);
-    resume_session();
-  } else if (!session_) {
-    finish_suspend({});
-  } else if (session_->pipeline.get_accepted_sequence() >
-             session_->pipeline.get_committed_sequence()) {
-    flush_before_suspend();
-  } else {
-    PROBE("client.session_suspended");
+void SessionLifeCycle::stop_sessions() {
+  is_suspended_ = true;
+  if (session_) {
     close_session("the client was suspended");
+  } else if (std::exchange(opener_, nullptr) != nullptr) {
+    is_open_postponed_ = true;
   }
 }
 
-void SessionLifeCycle::finish_suspend(const Result<void>& result) {
-  suspend_lifetime_.cancel_callbacks();
-  if (on_suspended_) {
-    std::exchange(on_suspended_, nullptr)(result);
-  }
-}
-
-void SessionLifeCycle::resume_session() {
-  resume_timer_.cancel();
-  finish_suspend(
-      make_error(std::errc::operation_canceled, "the client resumed before its session had ended"));
+void SessionLifeCycle::end_suspension() {
+  is_suspended_ = false;
   if (std::exchange(is_open_postponed_, false) && !gate_.is_shutting_down && !history_loss_) {
     open_session();
+  }
+}
+
+void SessionLifeCycle::release_retained_files() {
+  if (!suspender_.is_sleep_expected() && open_file_leaser_ &&
+      open_file_leaser_->has_leased_files() && !end_reason_) {
+    retainer_.release_files(*session_);
   }
 }
 
@@ -180,7 +179,7 @@ bool SessionLifeCycle::is_unused() const {
 }
 
 void SessionLifeCycle::open_session() {
-  if (resume_timer_.is_pending()) {
+  if (is_suspended_) {
     is_open_postponed_ = true;
     return;
   }
@@ -222,10 +221,7 @@ void SessionLifeCycle::start_session(OpenedSession opened) {
   session_ = std::make_unique<Session>(make_environment(), std::move(opened));
   session_start_time_ = runtime_.get_time();
   session_->context.may_become_idle = [this] {
-    return options_.knows_open_files && is_unused() &&
-           session_->cache.get_page_reservations().empty() &&
-           session_->pipeline.get_accepted_sequence() ==
-               session_->pipeline.get_committed_sequence();
+    return options_.knows_open_files && is_unused() && !session_->find_loss_at_end();
   };
   session_->context.invalidate_upper_cache = [this] {
     if (callbacks_.upper_cache != nullptr) {
@@ -239,10 +235,14 @@ void SessionLifeCycle::start_session(OpenedSession opened) {
   if (!options_.home_shard_id) {
     mover_.emplace(*session_, count_open_shards(cluster_map_), make_mover_handlers());
   }
-  if (callbacks_.upper_cache != nullptr) {
-    open_file_leaser_.emplace(runtime_, operations_, references_, *callbacks_.upper_cache,
-                              options_.knows_open_files);
+  std::vector<InodeId> open_file_ids = list_open_files();
+  if (callbacks_.upper_cache == nullptr) {
+    std::erase_if(open_file_ids,
+                  [this](InodeId inode_id) { return !retainer_.may_be_retained(inode_id); });
   }
+  open_file_leaser_.emplace(runtime_, operations_, std::move(open_file_ids), callbacks_.upper_cache,
+                            options_.knows_open_files, [this] { release_retained_files(); });
+  release_retained_files();
   if (callbacks_.on_session_opened) {
     callbacks_.on_session_opened(session_id);
   }
@@ -295,6 +295,7 @@ void SessionLifeCycle::close_session(std::string reason) {
     return;
   }
   end_reason_ = std::move(reason);
+  session_->is_closing = true;
   may_reclaim_locks_ = false;
   session_->lease.invalidate_lease();
   send_close_request();
@@ -319,6 +320,9 @@ void SessionLifeCycle::handle_inactive_session(const proto::SessionState& state)
     end_reason_ = end_reason_.value_or("its recovery rejected an epoch");
   } else if (state.is_evicted()) {
     end_reason_ = "the session was evicted";
+  }
+  if (state.needs_epochs()) {
+    session_->supplier.send_epochs(state.committed_sequence());
   }
   // The recovery need not wait for edges that can hold no uncommitted mutation.
   if (state.phase() == proto::SESSION_PHASE_RECOVERING &&
@@ -399,12 +403,13 @@ void SessionLifeCycle::release_session(Sequence committed_sequence) {
   open_file_leaser_.reset();
   session_.reset();
   operations_.reset_states(/*repeats_mutations=*/!is_epoch_rejected_);
-  finish_suspend(gate_.check_nothing_discarded());
   if (gate_.is_shutting_down) {
+    suspender_.handle_session_end();
     finish_shutdown();
     return;
   }
   operations_.retry_operations();
+  suspender_.handle_session_end();
   invalidate_upper_cache(lifetime_.guard_callback([this] {
     if (const auto inode_ids = std::exchange(discarded_access_ids_, std::nullopt);
         inode_ids && callbacks_.on_access_discarded) {

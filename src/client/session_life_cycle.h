@@ -18,6 +18,7 @@
 #include "client/open_file_leaser.h"
 #include "client/operation/operation_queue.h"
 #include "client/session.h"
+#include "client/session_suspender.h"
 
 namespace epochfs::client {
 
@@ -44,8 +45,11 @@ class SessionLifeCycle {
   [[nodiscard]] LockReclaimer& get_lock_reclaimer() { return lock_reclaimer_; }
   [[nodiscard]] const LockReclaimer& get_lock_reclaimer() const { return lock_reclaimer_; }
 
-  void suspend_session(Duration max_duration, std::function<void(Result<void>)> on_done);
-  void resume_session();
+  Client::OperationId run_operation(Client::Attempt attempt);
+  [[nodiscard]] bool is_updating_open_files() const {
+    return open_file_leaser_ && open_file_leaser_->is_updating_files();
+  }
+  [[nodiscard]] SessionSuspender& get_suspender() { return suspender_; }
   void shut_down(std::function<void(Result<void>)> on_done);
 
  private:
@@ -55,9 +59,12 @@ class SessionLifeCycle {
   [[nodiscard]] SessionEnvironment make_environment();
   [[nodiscard]] HomeShardMover::Handlers make_mover_handlers();
   [[nodiscard]] bool is_unused() const;
-  void flush_before_suspend();
-  void close_for_suspend();
-  void finish_suspend(const Result<void>& result);
+  [[nodiscard]] SessionSuspender::Handlers make_suspender_handlers();
+  // Returns the referenced objects that a program may use, in ascending order.
+  [[nodiscard]] std::vector<InodeId> list_open_files() const;
+  void stop_sessions();
+  void end_suspension();
+  void release_retained_files();
   void close_session(std::string reason);
   void send_close_request();
   void handle_inactive_session(const proto::SessionState& state);
@@ -102,10 +109,11 @@ class SessionLifeCycle {
   // The servers have supported that throughout the session, and none of its work was discarded.
   bool may_reclaim_locks_ = false;
   std::function<void(Result<void>)> on_shut_down_;
-  std::function<void(Result<void>)> on_suspended_;
-  Timer resume_timer_{runtime_};  // No session opens while it is pending.
+  OpenFileRetainer retainer_;
+  SessionSuspender suspender_{
+      runtime_, gate_, operations_, retainer_, callbacks_.upper_cache, make_suspender_handlers()};
+  bool is_suspended_ = false;  // No session opens, and no call waits.
   bool is_open_postponed_ = false;
-  Lifetime suspend_lifetime_;
   Lifetime session_lifetime_;
   Lifetime lifetime_;
 };

@@ -11,6 +11,7 @@
 
 #include "base/probe.h"
 #include "edge/epoch_store.h"
+#include "edge/writer_tracker.h"
 #include "model/cluster_map.h"
 #include "model/limits.h"
 #include "proto/message.pb.h"
@@ -142,6 +143,7 @@ class EdgeService final : public EdgeNode {
     const SessionLogKey key{request.session_id(),
                             peer.connection->get_peer_credential().credential_id(),
                             peer.get_cluster_id()};
+    writers_.record_sequence(key, request.sealed_sequence(), runtime_.get_time());
     if (store_.find_log(key) == nullptr) {
       RETURN_IF_ERROR(check_capacity(0));
     }
@@ -161,6 +163,10 @@ class EdgeService final : public EdgeNode {
       return make_error(std::errc::protocol_error, "append without an attached session");
     }
     SessionLog& log = *peer.attached_log;
+    if (!request.epochs().empty()) {
+      writers_.record_sequence(log.key, request.epochs().rbegin()->last_sequence(),
+                               runtime_.get_time());
+    }
     EpochStore::advance_history_position(log, request.history_position());
     store_.advance_watermark(log, request.committed_sequence());
     if (log.is_fenced) {
@@ -260,6 +266,7 @@ class EdgeService final : public EdgeNode {
     proto::EdgeRecoverReply reply;
     const SessionLog* log = store_.find_log(key);
     reply.set_disk_id(store_.get_disk_id());
+    reply.set_writer_sequence(writers_.get_writer_sequence(key, runtime_.get_time()));
     if (log != nullptr && !log->is_discarded) {
       for (proto::EdgeEpoch& epoch : store_.read_epochs(*log, after_sequence)) {
         *reply.add_epochs() = std::move(epoch);
@@ -298,6 +305,7 @@ class EdgeService final : public EdgeNode {
   Runtime& runtime_;
   std::function<void(const proto::CredentialRevocations&)> on_revocations_;
   EpochStore store_;
+  WriterTracker writers_{runtime_.get_time()};
   std::map<uint64_t, Peer> peers_;
   uint64_t next_peer_id_ = 0;
   Lifetime lifetime_;

@@ -27,6 +27,7 @@ class CredentialRights {
   // `credential` must outlive this object.
   explicit CredentialRights(const proto::Credential& credential) : credential_(credential) {}
 
+  [[nodiscard]] uint64_t get_credential_id() const { return credential_.credential_id(); }
   [[nodiscard]] bool is_restricted() const { return !credential_.may_act_as_root(); }
   [[nodiscard]] bool is_owner(const proto::Access& access) const;
   [[nodiscard]] bool has_group(uint32_t group_id) const;

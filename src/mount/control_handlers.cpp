@@ -103,16 +103,13 @@ void handle_recover(fuse::FuseAdapter& adapter, const ControlRequest& request,
   on_reply(std::move(report));
 }
 
-void handle_suspend(fuse::FuseAdapter& adapter, const ControlRequest& request,
-                    ControlReplyCallback on_reply) {
-  // The clock counts a suspend, so this ends only one that has failed without a `resume`.
-  constexpr Duration kMaxSuspendDuration = std::chrono::seconds(30);
-
+void handle_suspend(const client::SuspendOptions& options, fuse::FuseAdapter& adapter,
+                    const ControlRequest& request, ControlReplyCallback on_reply) {
   if (!request.is_from_root) {
     on_reply(make_error(std::errc::operation_not_permitted, "only root may suspend a mount"));
     return;
   }
-  adapter.get_client().suspend_session(kMaxSuspendDuration,
+  adapter.get_client().suspend_session(options,
                                        [on_reply = std::move(on_reply)](Result<void> result) {
                                          on_reply(result.map([] { return json::object(); }));
                                        });
@@ -247,7 +244,10 @@ ControlHandlers make_control_handlers(net::ThreadedRuntime& runtime, fuse::FuseA
       {"resume", make_handler(handle_resume)},
       {"snapshot", make_handler(handle_snapshot)},
       {"status", make_handler(std::bind_front(handle_status, subdirectory_names))},
-      {"suspend", make_handler(handle_suspend)},
+      {"suspend", make_handler(std::bind_front(handle_suspend, client::SuspendOptions()))},
+      {"suspend_keeping_session",
+       make_handler(
+           std::bind_front(handle_suspend, client::SuspendOptions{.keeps_session = true}))},
       {"warmup", make_handler(handle_warmup)},
   };
 }

@@ -15,6 +15,7 @@ enum class RecordPrefix : char {
   kSecret = 'K',          // See derive_secret.
   kFormerAncestor = 'N',  // See FormerAncestorStore.
   kOrphan = 'n',          // Objects without a parent.
+  kOpenFile = 'F',        // See OpenFileStore.
 
   kPack = 'A',           // The slots and copies of each pack.
   kPackReference = 'B',  // The slot of each packed content, by the content's key.
@@ -70,6 +71,7 @@ constexpr bool is_record_prefix(char byte) {
     case RecordPrefix::kSecret:
     case RecordPrefix::kFormerAncestor:
     case RecordPrefix::kOrphan:
+    case RecordPrefix::kOpenFile:
     case RecordPrefix::kPack:
     case RecordPrefix::kPackReference:
     case RecordPrefix::kPackIndex:

@@ -19,7 +19,7 @@ class IdleSession : public testing::Test {
 
   Result<void> suspend_reader() {
     std::optional<Result<void>> outcome;
-    reader.get_client().suspend_session(30s, [&](const Result<void>& result) { outcome = result; });
+    reader.get_client().suspend_session({}, [&](const Result<void>& result) { outcome = result; });
     EXPECT_TRUE(cluster.get_world().run_until([&] { return outcome.has_value(); }));
     return outcome.value();
   }
@@ -94,14 +94,11 @@ TEST_F(IdleSession, LearnsOfARevocationFromANewCoordinator) {
 TEST_F(IdleSession, DelaysNobodyAfterASuspend) {
   ASSERT_OK(reader.create_file("/main.c", "edited"));
   ASSERT_OK(suspend_reader());
-  const auto read = reader.start_attempt(
-      [](client::Operation& operation) { return resolve_path(operation, "/include/api.h"); });
   cluster.run_for(1s);
   cluster.isolate_host(reader.get_address());
   writer.set_timeout(1s);
   measure_write();
   EXPECT_EQ(writer.read_file("/main.c"), "edited");
-  EXPECT_FALSE(read->has_value());
 
   cluster.heal_all_cuts();
   reader.get_client().resume_session();
@@ -111,6 +108,8 @@ TEST_F(IdleSession, DelaysNobodyAfterASuspend) {
 
 TEST_F(IdleSession, ResumesByItselfAfterTheLongestSuspend) {
   ASSERT_OK(suspend_reader());
+  cluster.run_for(31s);
+  EXPECT_NE(reader.get_status().session_id, 0);
   EXPECT_EQ(reader.read_file("/include/api.h"), "old");
 }
 

@@ -251,6 +251,9 @@ def test_the_sleep_hook_ends_the_session_unless_it_holds_a_lock(prefix, start_cl
         fcntl.flock(locked_file, fcntl.LOCK_SH)
         assert "holds a file lock" in run_epochfs("suspend", laptop, check=False).stderr
         fcntl.flock(locked_file, fcntl.LOCK_UN)
+    session_id = cluster.get_status(1)["session"]["session_id"]
+    assert run_hook("pre-down") == ""
+    assert cluster.get_status(1)["session"]["session_id"] == session_id
     (laptop / "directory").mkdir()
     assert run_hook("pre") == ""
     cluster.partition("mount-1")

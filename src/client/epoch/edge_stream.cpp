@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/epoch/epoch_supplier.h"
 #include "client/link/shard_link.h"
-#include "model/change_set_writer.h"
 #include "model/epoch_encryption.h"
 #include "proto/message.pb.h"
 #include "runtime/random_bytes.h"
@@ -107,14 +107,7 @@ EdgeStream::SharedAppend EdgeStream::build_append() const {
        epoch != backlog_.get_epochs().end() && epoch->last_sequence <= released_sequence_ &&
        epoch->begin_offset_bytes - first->begin_offset_bytes <= append_bytes;
        ++epoch) {
-    proto::EdgeEpoch& copy = *request.add_epochs();
-    copy.set_first_sequence(epoch->first_sequence);
-    copy.set_last_sequence(epoch->last_sequence);
-    copy.set_is_unbacked(!epoch->is_edge_backed);
-    copy.set_change_set(
-        epoch->is_pending
-            ? ChangeSetWriter(epoch->first_sequence, epoch->last_sequence, 0).take_result({})
-            : *epoch->change_set);
+    proto::EdgeEpoch& copy = *request.add_epochs() = make_edge_epoch(*epoch);
     if (may_be_revoked) {
       copy.set_change_set(encrypt_epoch(context_.epoch_key,
                                         generate_random_bytes(context_.runtime, kEpochNonceBytes),

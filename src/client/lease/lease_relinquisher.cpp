@@ -94,6 +94,7 @@ std::vector<InodeId> LeaseRelinquisher::retain_references(const KeyRange& range)
 }
 
 void LeaseRelinquisher::release_object(InodeId inode_id) {
+  reported_orphan_ids_.erase(inode_id);
   const bool was_retained = retained_ids_.erase(inode_id) > 0;
   Inode* inode = cache_.find_inode(inode_id);
   const bool is_orphan = inode != nullptr && inode->is_orphan();
@@ -114,6 +115,8 @@ void LeaseRelinquisher::handle_orphan_report(InodeId inode_id) {
   // destroys the object.
   if (!references_.contains(inode_id)) {
     schedule_release(inode_id);
+  } else {
+    reported_orphan_ids_.insert(inode_id);
   }
 }
 

@@ -33,6 +33,9 @@ class LeaseRelinquisher {
   // Call it when a shard keeps the orphan for this session. A change of the shard's leader may have
   // lost the recall that an earlier release of the object started.
   void handle_orphan_report(InodeId inode_id);
+  [[nodiscard]] bool is_reported_orphan(InodeId inode_id) const {
+    return reported_orphan_ids_.contains(inode_id);
+  }
   // Reports an entry change that was not edge-backed. The directory's lease becomes shared once the
   // changes stop, so that other sessions' path walks need no recall and do not wait for a cut
   // office.
@@ -58,8 +61,9 @@ class LeaseRelinquisher {
   const LeaseAcquirer& acquirer_;
   const InodeAllocator& allocator_;
   const ReferenceTable& references_;
-  absl::btree_set<InodeId> retained_ids_;  // Held in mode REFERENCED.
-  absl::btree_set<InodeId> released_ids_;  // To be relinquished.
+  absl::btree_set<InodeId> retained_ids_;         // Held in mode REFERENCED.
+  absl::btree_set<InodeId> released_ids_;         // To be relinquished.
+  absl::btree_set<InodeId> reported_orphan_ids_;  // Each has references.
   Sequence last_seen_sequence_ = 0;
   int64_t idle_check_count_ = 0;
   size_t unanswered_downgrade_count_ = 0;  // Requests of downgrade_idle_leases.

@@ -73,6 +73,9 @@ proto::Message SessionLease::make_renewal() const {
   if (std::optional<proto::UnansweredRecall> recall = context_.find_oldest_recall()) {
     *request.mutable_renew_session()->mutable_oldest_recall() = *std::move(recall);
   }
+  if (const std::optional<Sequence> sequence = context_.find_recoverable_sequence()) {
+    request.mutable_renew_session()->set_last_returned_sequence(*sequence);
+  }
   request.mutable_renew_session()->set_revocation_count(
       context_.link.get_revocations().get_count());
   idle_.fill_renewal(context_.runtime.get_time(), *request.mutable_renew_session());

@@ -315,8 +315,9 @@ void ShardLink::receive_message(proto::Message message) {
   if (request == requests_.end()) {
     return;
   }
-  const bool is_state_expected =
-      request->second.message->has_query_session() || request->second.message->has_renew_session();
+  const proto::Message& sent = *request->second.message;
+  const bool is_state_expected = sent.has_query_session() || sent.has_renew_session() ||
+                                 !sent.close_session().epochs().empty();
   const ReplyHandler on_reply = remove_request(message.request_id());
   if (!is_state_expected && handlers_.on_session_inactive && message.has_session_state() &&
       message.session_state().phase() != proto::SESSION_PHASE_ACTIVE) {

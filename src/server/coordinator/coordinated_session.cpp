@@ -48,8 +48,12 @@ void CoordinatedSession::handle_message(proto::Message message, const Requester&
     has_client_request_ = true;
     session_.record.set_is_discard_final(cleanup_ != nullptr);
   }
+  proto::Message reply;
   if (message.has_close_session()) {
     close_session(message.close_session());
+  } else if (recovery_ != nullptr && message.has_renew_session()) {
+    reply.mutable_session_state()->set_needs_epochs(
+        recovery_->handle_renewal(message.renew_session()));
   } else if (active_ != nullptr) {
     switch (message.body_case()) {
       case proto::Message::kRenewSession:
@@ -75,7 +79,8 @@ void CoordinatedSession::handle_message(proto::Message message, const Requester&
         break;
     }
   }
-  send_reply_after_commit(session_.leader, requester, make_state_reply(session_.record.state()));
+  reply.mutable_session_state()->MergeFrom(session_.record.state());
+  send_reply_after_commit(session_.leader, requester, std::move(reply));
 }
 
 proto::NotifyReply CoordinatedSession::handle_notification(
@@ -99,6 +104,8 @@ void CoordinatedSession::close_session(const proto::CloseSessionRequest& request
     change_phase(proto::SESSION_PHASE_ENDED);
   } else if (active_ != nullptr) {
     deactivate_session();
+  } else if (recovery_ != nullptr && !request.epochs().empty()) {
+    recovery_->add_client_epochs(request.epochs());
   }
 }
 

@@ -16,6 +16,11 @@ namespace {
 // Revoking a lease can invalidate unsaved epochs, so reachable edges get this long to answer.
 constexpr Duration kUnreachableTimeout = std::chrono::seconds(2);
 constexpr Duration kReconnectInterval = std::chrono::seconds(5);
+constexpr Duration kClientPollInterval = std::chrono::milliseconds(500);
+// After a cut, a client needs a few attempts to find the leader, even if its lease is shorter.
+constexpr Duration kMinClientTimeout = std::chrono::seconds(10);
+// A client that renews may take this many times as long for one upload.
+constexpr int kUploadTimeoutFactor = 8;
 
 }  // namespace
 
@@ -42,6 +47,79 @@ void EdgeRecovery::handle_recall(const RecallTracker::RecallId& recall_id) {
   if (are_edges_unreachable_) {
     revoke_recalled_leases(recall_id);
   }
+}
+
+bool EdgeRecovery::handle_renewal(const proto::RenewSessionRequest& request) {
+  // Absent for a client that supplies nothing.
+  client_sequence_ = request.last_returned_sequence();
+  renewal_time_ = session_.leader.get_runtime().get_time();
+  const Sequence committed_sequence = session_.get_committed_sequence();
+  return has_lacked_epochs_ && !is_credential_revoked() &&
+         request.last_returned_sequence() > committed_sequence &&
+         supplied_sequence_ <= committed_sequence &&
+         (epochs_.is_empty() || !has_quorum(/*must_be_exhausted=*/false));
+}
+
+// The session still holds its edge-backed leases and its grants, and the epochs are validated like
+// those from an edge.
+void EdgeRecovery::add_client_epochs(
+    const google::protobuf::RepeatedPtrField<proto::EdgeEpoch>& epochs) {
+  const Sequence committed_sequence = session_.get_committed_sequence();
+  if (is_credential_revoked() || committer_.is_validating() ||
+      supplied_sequence_ > committed_sequence ||
+      epochs.begin()->first_sequence() != committed_sequence + 1) {
+    return;
+  }
+  PROBE("coordinator.epochs_supplied_by_client");
+  epochs_ = RecoveredEpochs(committed_sequence);
+  for (const proto::EdgeEpoch& epoch : epochs) {
+    if (epoch.last_sequence() >= epoch.first_sequence()) {
+      epochs_.add_epoch(epoch);
+    }
+  }
+  supplied_sequence_ = epochs_.get_end_sequence();
+  continue_recovery();
+}
+
+bool EdgeRecovery::is_credential_revoked() const {
+  return session_.revocations.is_revoked(session_.record.credential().credential_id());
+}
+
+bool EdgeRecovery::is_client_expected() const {
+  const TimePoint now = session_.leader.get_runtime().get_time();
+  const TimePoint start_time = wait_start_time_.value_or(now);
+  const Duration timeout = std::max(session_.get_lease_duration(), kMinClientTimeout);
+  const Sequence committed_sequence = session_.get_committed_sequence();
+  if (is_credential_revoked() || !session_.record.has_expired()) {
+    return false;
+  }
+  if (client_sequence_) {
+    return *client_sequence_ > committed_sequence &&
+           now < std::max(start_time, renewal_time_) + timeout &&
+           now < start_time + (timeout * kUploadTimeoutFactor);
+  }
+  return now < start_time + timeout &&
+         std::ranges::any_of(
+             edges_, [=](const Edge& edge) { return edge.writer_sequence > committed_sequence; });
+}
+
+void EdgeRecovery::wait_for_client() {
+  PROBE("coordinator.recovery_awaits_client");
+  has_lacked_epochs_ = true;
+  wait_start_time_ = wait_start_time_.value_or(session_.leader.get_runtime().get_time());
+  start_unreachable_timer();
+  if (client_timer_.is_pending()) {
+    return;
+  }
+  client_timer_.start_once(kClientPollInterval, [this] {
+    for (size_t index = 0; !client_sequence_ && index < edges_.size(); ++index) {
+      if (const Edge& edge = edges_[index];
+          edge.writer_sequence > session_.get_committed_sequence() && !edge.link->is_waiting()) {
+        send_request(index);
+      }
+    }
+    continue_recovery();
+  });
 }
 
 bool EdgeRecovery::is_blocked() const {
@@ -91,12 +169,16 @@ void EdgeRecovery::request_epochs() {
       send_request(index);
     }
   }
+  start_unreachable_timer();
+}
+
+void EdgeRecovery::start_unreachable_timer() {
   if (!are_edges_unreachable_ && !unreachable_timer_.is_pending()) {
     unreachable_timer_.start_once(kUnreachableTimeout, [this] {
       PROBE("coordinator.edges_unreachable");
       spdlog::warn("recovery of session_id={} waits for the edges of site={:?}",
                    session_.get_session_id(), session_.record.site_name());
-      are_edges_unreachable_ = true;
+      are_edges_unreachable_ = has_lacked_epochs_ = true;
       for (const RecallTracker::RecallId& recall_id : recalls_.list_recalls()) {
         revoke_recalled_leases(recall_id);
       }
@@ -108,6 +190,7 @@ void EdgeRecovery::handle_reply(size_t edge_index, Sequence after_sequence,
                                 proto::EdgeRecoverReply reply) {
   Edge& edge = edges_[edge_index];
   edge.answer.emplace(edge.link->get_credential_id(), reply);
+  edge.writer_sequence = reply.writer_sequence();
   const bool has_foreign_log =
       reply.has_history_position() &&
       !contains_history_position(session_.leader.get_records(), reply.history_position());
@@ -119,6 +202,7 @@ void EdgeRecovery::handle_reply(size_t edge_index, Sequence after_sequence,
         "state of this shard",
         session_.get_session_id(), session_.record.edge_addresses(static_cast<int>(edge_index)));
     reply.clear_epochs();
+    edge.writer_sequence = 0;
   }
   decrypt_epochs(session_.record.epoch_key(), reply);
   Sequence end_sequence = after_sequence;
@@ -153,10 +237,15 @@ void EdgeRecovery::continue_recovery() {
     return;
   }
   if (epochs_.is_empty() && has_quorum(/*must_be_exhausted=*/true)) {
-    finish_recovery({});
+    if (is_client_expected()) {
+      wait_for_client();
+    } else {
+      finish_recovery({});
+    }
     return;
   }
-  if (epochs_.is_empty() || !has_quorum(/*must_be_exhausted=*/false)) {
+  if (epochs_.is_empty() || (!has_quorum(/*must_be_exhausted=*/false) &&
+                             supplied_sequence_ <= session_.get_committed_sequence())) {
     request_epochs();
     return;
   }
@@ -189,6 +278,7 @@ void EdgeRecovery::handle_run_result(const Result<void>& result) {
   if (result) {
     PROBE("coordinator.epochs_recovered");
     epochs_.remove_committed_run();
+    wait_start_time_.reset();
   } else if (!epochs_.shorten_rejected_run()) {
     finish_recovery(epochs_.is_first_epoch_unbacked() ? Result<void>() : result);
     return;

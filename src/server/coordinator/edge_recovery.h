@@ -21,6 +21,9 @@ namespace epochfs::server {
 // epochs. It needs all edges, or a majority whose logs are complete, and waits for them for ever.
 // While it waits, it answers the session's recalls with RevokeRequest. No revocation reaches a
 // shard between the validation of a part and its application.
+//
+// A client that still runs has every epoch. It replaces the edges if they are unreachable, and the
+// recovery waits a bounded time for the epochs that it has and they lack.
 class EdgeRecovery {
  public:
   // Receives the rejection of the first uncommitted epoch, if that may have been saved.
@@ -31,6 +34,10 @@ class EdgeRecovery {
                FinishHandler on_finished);
 
   void handle_recall(const RecallTracker::RecallId& recall_id);
+  // Returns SessionState.needs_epochs.
+  [[nodiscard]] bool handle_renewal(const proto::RenewSessionRequest& request);
+  // See CloseSessionRequest.epochs. May destroy this object.
+  void add_client_epochs(const google::protobuf::RepeatedPtrField<proto::EdgeEpoch>& epochs);
   // Whether it lacks a quorum, and each edge has either answered or is unreachable.
   [[nodiscard]] bool is_blocked() const;
 
@@ -39,6 +46,7 @@ class EdgeRecovery {
     std::unique_ptr<EdgeLink> link;
     std::optional<EdgeAnswer> answer;  // The latest. The edge has fenced the session.
     bool is_exhausted = false;         // It has no epoch after the watermark.
+    Sequence writer_sequence = 0;      // See EdgeRecoverReply.
   };
 
   [[nodiscard]] std::unique_ptr<EdgeLink> make_link(size_t edge_index) const;
@@ -49,6 +57,11 @@ class EdgeRecovery {
   void repeat_inconclusive_requests();
   void handle_reply(size_t edge_index, Sequence after_sequence, proto::EdgeRecoverReply reply);
   [[nodiscard]] bool has_quorum(bool must_be_exhausted) const;
+  [[nodiscard]] bool is_credential_revoked() const;
+  // Whether the client may still send an epoch after the watermark.
+  [[nodiscard]] bool is_client_expected() const;
+  void wait_for_client();
+  void start_unreachable_timer();
   void continue_recovery();
   void commit_next_run();
   void handle_run_result(const Result<void>& result);
@@ -65,6 +78,12 @@ class EdgeRecovery {
   RecoveredEpochs epochs_;
   bool is_awaiting_commit_ = false;
   bool are_edges_unreachable_ = false;
+  bool has_lacked_epochs_ = false;  // The edges were unreachable, or exhausted before the client.
+  std::optional<Sequence> client_sequence_;  // RenewSessionRequest.last_returned_sequence.
+  TimePoint renewal_time_;
+  Sequence supplied_sequence_ = 0;            // The client has sent the epochs up to here.
+  std::optional<TimePoint> wait_start_time_;  // Of wait_for_client, since the latest commit.
+  Timer client_timer_{session_.leader.get_runtime()};
   Timer unreachable_timer_;
   Timer reconnect_timer_{session_.leader.get_runtime()};
   std::map<RecallTracker::RecallId, std::unique_ptr<PeerCall>> revoke_calls_;

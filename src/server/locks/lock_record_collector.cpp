@@ -19,11 +19,14 @@ namespace {
 
 constexpr size_t kRecordsPerStep = 1024;
 constexpr uint64_t kBytesPerStep = kMiB;
+// Bounds a retention in a cluster where no session ends.
+constexpr Duration kPassInterval = std::chrono::hours(1);
 
 // In the order of a pass. A creator record must not outlast the delegation records that override
 // it.
 constexpr std::array kPrefixes = {RecordPrefix::kLockRetention, RecordPrefix::kLockCreator,
-                                  RecordPrefix::kLockDelegation, RecordPrefix::kWatch};
+                                  RecordPrefix::kLockDelegation, RecordPrefix::kWatch,
+                                  RecordPrefix::kOpenFile};
 
 uint64_t get_key_field(std::string_view key, size_t index) {
   return require_well_formed(decode_record_key_field(key, index));
@@ -31,10 +34,13 @@ uint64_t get_key_field(std::string_view key, size_t index) {
 
 }  // namespace
 
-LockRecordCollector::LockRecordCollector(ShardContext& context)
+LockRecordCollector::LockRecordCollector(ShardContext& context,
+                                         RetentionHandler on_retention_expired)
     : runtime_(context.get_runtime()),
       records_(context.get_records()),
+      on_retention_expired_(std::move(on_retention_expired)),
       steps_(context, [this] { run_step(); }) {
+  pass_timer_.start_periodic(kPassInterval, [this] { request_pass(); });
   request_pass();
 }
 
@@ -50,6 +56,9 @@ bool LockRecordCollector::is_record_unused(std::string_view key, std::string_vie
   switch (static_cast<RecordPrefix>(key.front())) {
     case RecordPrefix::kLockRetention:
       return parse_message_record<proto::LockRetentionRecord>(key, value).end_time_ns() <
+             runtime_.get_wall_time_ns() - kLockRetentionDuration.count();
+    case RecordPrefix::kOpenFile:
+      return parse_message_record<proto::OpenFileRecord>(key, value).start_time_ns() <
              runtime_.get_wall_time_ns() - kLockRetentionDuration.count();
     case RecordPrefix::kLockCreator: {
       const auto record = parse_message_record<proto::LockCreatorRecord>(key, value);
@@ -99,6 +108,8 @@ void LockRecordCollector::run_step() {
       SessionProgress progress = read_session_progress(records_, get_key_field(key, 0));
       progress.is_ended = true;
       write_session_progress(records_, get_key_field(key, 0), progress);
+    } else if (prefix == RecordPrefix::kOpenFile) {
+      on_retention_expired_(get_key_field(key, 0));
     }
   }
   if (next_key_ || is_pass_requested_) {

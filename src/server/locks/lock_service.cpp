@@ -55,12 +55,13 @@ Result<void> check_request_form(const proto::LockRequest& request) {
 
 }  // namespace
 
-LockService::LockService(ShardContext& context, const ShardTables& tables)
+LockService::LockService(ShardContext& context, const ShardTables& tables,
+                         LockRecordCollector::RetentionHandler on_retention_expired)
     : context_{.shard = context,
                .last_generation = context.get_term() << kGenerationCounterBits,
                .on_session_expired = [this](SessionId session_id) { remove_session(session_id); }},
       tables_(tables),
-      collector_(context) {}
+      collector_(context, std::move(on_retention_expired)) {}
 
 void LockService::handle_request(const proto::RelayedRequest& relayed, PeerResponder responder) {
   const proto::LockRequest& request = relayed.request().lock();

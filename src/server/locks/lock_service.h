@@ -13,7 +13,8 @@ namespace epochfs::server {
 // with undecided claims are in memory; the delegations of the others are read for each request.
 class LockService {
  public:
-  LockService(ShardContext& context, const ShardTables& tables);
+  LockService(ShardContext& context, const ShardTables& tables,
+              LockRecordCollector::RetentionHandler on_retention_expired);
 
   // `relayed` must contain a LockRequest.
   void handle_request(const proto::RelayedRequest& relayed, PeerResponder responder);

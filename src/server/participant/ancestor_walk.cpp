@@ -141,7 +141,9 @@ AncestorWalk::Node AncestorWalk::load_node(InodeId inode_id, uint64_t& loaded_by
       .is_listable = rights_.may_read(access),
       .has_multiple_links = access.parent_ids_size() > 1};
   if (inode_id == kRootInodeId ||
-      (access.parent_ids().empty() && get_access_mode(inode_id) != proto::LEASE_MODE_NONE &&
+      (access.parent_ids().empty() &&
+       (get_access_mode(inode_id) != proto::LEASE_MODE_NONE ||
+        tables_.open_files.is_retained(inode_id, rights_.get_credential_id())) &&
        may_search_former_ancestors(inode_id, access))) {
     node.verdict = Verdict::kReachable;
   } else {

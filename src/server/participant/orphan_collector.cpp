@@ -34,6 +34,36 @@ void OrphanCollector::set_orphan_state(InodeId inode_id, bool is_orphan) {
   orphans_.set_marker(inode_id, is_orphan);
 }
 
+bool OrphanCollector::is_used_by_others(SessionId session_id, InodeId inode_id) const {
+  return tables_.leases.has_other_holder(session_id, {inode_id, kAccessPosition}) ||
+         tables_.open_files.is_retained(inode_id);
+}
+
+void OrphanCollector::handle_open_file_request(SessionId session_id,
+                                               const proto::OpenFileRequest& request,
+                                               CredentialRights rights) {
+  const uint64_t credential_id = rights.get_credential_id();
+  OpenFileStore& open_files = tables_.open_files;
+  for (const InodeId inode_id : request.inode_ids()) {
+    const KeyRange access_range = make_key_range(inode_id, kAccessPosition);
+    if (request.released_session_id() != 0) {
+      open_files.remove_retention({inode_id, credential_id, request.released_session_id()},
+                                  request.request_number());
+      if (orphans_.contains(inode_id)) {
+        recheck_orphans(access_range);
+      }
+    } else if (tables_.inode_ids.is_allocated(inode_id) &&
+               tables_.objects.has_inode_in_range(inode_id, inode_id + 1) &&
+               (!rights.is_restricted() || open_files.is_retained(inode_id, credential_id) ||
+                tables_.leases.get_mode(session_id, access_range.begin) !=
+                    proto::LEASE_MODE_NONE)) {
+      PROBE("participant.open_file_retained");
+      open_files.add_retention({inode_id, credential_id, session_id}, request.request_number(),
+                               context_.get_runtime().get_wall_time_ns());
+    }
+  }
+}
+
 void OrphanCollector::recheck_orphans(const KeyRange& range) {
   if (const std::optional<InodeId> first_id = orphans_.find_next_marker(range.begin.inode_id)) {
     unchecked_keys_.assign_value({{*first_id, kAccessPosition}, range.end}, true);
@@ -100,8 +130,7 @@ Space OrphanCollector::destroy_unleased_orphans() {
     const bool is_in_run = inode_id && Key{*inode_id, kAccessPosition} < run.end;
     const Key end_key = is_in_run ? Key{*inode_id + 1, kAccessPosition} : run.end;
     unchecked_keys_.assign_value({std::exchange(next_key_, end_key), end_key}, false);
-    if (is_in_run &&
-        !tables_.leases.has_other_holder(lease::kNoSessionId, {*inode_id, kAccessPosition})) {
+    if (is_in_run && !is_used_by_others(lease::kNoSessionId, *inode_id)) {
       PROBE("participant.orphan_collected");
       CHECK(tables_.objects.read_inode(*inode_id, record), "orphan inode_id={}", *inode_id);
       cost += destroy_object(*inode_id, record);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "model/credential_rights.h"
 #include "model/range_map.h"
 #include "server/participant/orphan_notifier.h"
 #include "server/participant/shard_tables.h"
@@ -11,15 +12,18 @@
 
 namespace epochfs::server {
 
-// Destroys the objects that have no parent and no lease on their access key, and erases garbage
-// blocks and deleted snapshots. It works in bounded steps, each after the commit of the previous
-// one, so that mass deletion does not stall the shard.
+// Destroys the objects that have no parent, no lease on their access key and no retention, and
+// erases garbage blocks and deleted snapshots. It works in bounded steps, each after the commit of
+// the previous one, so that mass deletion does not stall the shard.
 class OrphanCollector {
  public:
   OrphanCollector(ShardContext& context, SpaceLedger& ledger, ShardTables& tables);
 
   // Records whether a stored object is an orphan.
   void set_orphan_state(InodeId inode_id, bool is_orphan);
+  [[nodiscard]] bool is_used_by_others(SessionId session_id, InodeId inode_id) const;
+  void handle_open_file_request(SessionId session_id, const proto::OpenFileRequest& request,
+                                CredentialRights rights);
   // Reports that leases in `range` were lowered.
   void recheck_orphans(const KeyRange& range);
   // Erases the object now, and the blocks of a large file later. `record` is its current state.
@@ -34,7 +38,7 @@ class OrphanCollector {
   // Returns the cost of what it erased.
   Space destroy_unleased_orphans();
 
-  const ShardContext& context_;
+  ShardContext& context_;
   SpaceLedger& ledger_;
   ShardTables& tables_;
   MarkerSet orphans_;

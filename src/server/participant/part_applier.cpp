@@ -171,7 +171,7 @@ class Slice {
   // Returns false if the object stays as an orphan.
   bool destroy_object(SessionId session_id, InodeId inode_id) {
     const KeyRange access_range = make_key_range(inode_id, kAccessPosition);
-    if (!tables_.leases.has_other_holder(session_id, access_range.begin)) {
+    if (!orphans_.is_used_by_others(session_id, inode_id)) {
       cursor_.freed_space += orphans_.destroy_object(inode_id, record_);
       return true;
     }

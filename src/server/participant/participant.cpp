@@ -50,7 +50,8 @@ class ShardParticipant final : public Participant {
         applier_(context, tables_, ledger, orphans_),
         leases_(context, tables_, orphans_,
                 [this](SessionId session_id) { end_session(session_id); }),
-        locks_(context, tables_),
+        locks_(context, tables_,
+               [this](InodeId inode_id) { orphans_.recheck_orphans(make_object_range(inode_id)); }),
         snapshots_(context, ledger, tables_.snapshots, [this] { orphans_.schedule_step(); }) {
     if (shard_id_ == kRootShardId) {
       applier_.create_root_directory(context.get_cluster_map(),
@@ -92,6 +93,9 @@ class ShardParticipant final : public Participant {
       };
       if (request.has_release()) {
         leases_.release_leases(session_id, request.release(), rights);
+        send_reply();
+      } else if (request.has_open_files()) {
+        orphans_.handle_open_file_request(session_id, request.open_files(), rights);
         send_reply();
       } else {
         leases_.relinquish_leases(session_id, request.relinquish(), rights, std::move(send_reply));

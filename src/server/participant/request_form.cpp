@@ -100,6 +100,8 @@ Result<void> check_shard_request_form(const proto::ShardRequest& request,
   }
   RETURN_IF_ERROR(check_acquire(request.acquire(), inode_ids));
   RETURN_IF_ERROR(check_relinquish(request.relinquish(), inode_ids));
+  RETURN_IF_ERROR(
+      check_range_count("inode_ids", request.open_files().inode_ids_size(), kMaxRangeCount));
   return check_range_count("ranges", request.read_blocks().ranges_size(), kMaxRangeCount);
 }
 

@@ -4,6 +4,7 @@
 #include "server/participant/former_ancestor_store.h"
 #include "server/participant/inode_id_allocator.h"
 #include "server/participant/marker_set.h"
+#include "server/participant/open_file_store.h"
 #include "server/participant/shard_block_store.h"
 #include "server/participant/shard_object_store.h"
 #include "server/snapshot/versioned_record_store.h"
@@ -20,6 +21,7 @@ struct ShardTables {
         objects(versions),
         blocks(versions),
         former_ancestors(records),
+        open_files(records),
         leases(records, lease_options),
         hot_objects(records, RecordPrefix::kHotObject) {}
 
@@ -29,6 +31,7 @@ struct ShardTables {
   ShardObjectStore objects;
   ShardBlockStore blocks;
   FormerAncestorStore former_ancestors;
+  OpenFileStore open_files;
   LeaseTable leases;
   MarkerSet hot_objects;
 };
