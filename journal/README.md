@@ -71,6 +71,7 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 
 - [Storage layout](storage-layout.md)
 - [Repairing damage by key, and never starting a shard empty](damage-repair.md)
+- [Masking damaged table blocks instead of overwriting them](masking-damaged-blocks.md)
 - [Small writes](small-writes.md)
 - [Files larger than one server](large-files.md)
 - [Space](space.md)

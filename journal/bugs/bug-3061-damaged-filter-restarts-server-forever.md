@@ -1,6 +1,6 @@
 # Bug 3061: damaged filter restarts server forever
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), in 0.4.0.
 
@@ -8,6 +8,16 @@ Found by an independent tester (a model), in 0.4.0.
 
 One bit in a table's filter restarts the server ten times a second, without end.
 
+## Cause
+
+The diagnosis read the table without its filter, recorded nothing, and restarted into the same compaction.
+
+## Fix
+
+The inspection reads every block. A start rebuilds the metadata of the tables if a file was recorded as damaged. If the inspection after a failed
+compaction finds nothing, the store stops its compactions and waits for a replacement.
+
 ## Tests
 
-`tests/reproducers/core/damaged_filter_restarts_server_forever.py`
+`tests/reproducers/core/damaged_filter_restarts_server_forever.py`,
+`StoreDamage.DamagedFilterIsRebuiltAtTheNextStart`, `RandomDamage`

@@ -1,5 +1,6 @@
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "cli/command.h"
 #include "mount/control_socket.h"
@@ -7,6 +8,14 @@
 
 namespace epochfs::cli {
 namespace {
+
+// A warning names a replica that was not read completely.
+std::string_view get_verdict(const nlohmann::json& report) {
+  if (!report.at("defects").empty()) {
+    return "damaged";
+  }
+  return report.at("warnings").empty() ? "clean" : "incomplete";
+}
 
 Result<void> check_file_system(const std::filesystem::path& path, bool is_json) {
   ASSIGN_OR_RETURN(const system::MountEntry mount, system::look_up_epochfs_mount(path));
@@ -23,8 +32,7 @@ Result<void> check_file_system(const std::filesystem::path& path, bool is_json) 
     }
     fmt::print("Checked {} objects in {} bytes, and compared {} replicas: {}.\n",
                report.at("object_count").get<uint64_t>(), report.at("used_bytes").get<uint64_t>(),
-               report.at("compared_replica_count").get<uint64_t>(),
-               defects.empty() ? "clean" : "damaged");
+               report.at("compared_replica_count").get<uint64_t>(), get_verdict(report));
   }
   if (!defects.empty()) {
     return make_error(std::errc::io_error, "found {} defects", defects.size());

@@ -59,6 +59,7 @@ void Recovery::check_log() {
   is_verified_ = true;
   proto::RaftHardState hard_state = log.get_hard_state();
   hard_state.set_is_complete(true);
+  hard_state.set_has_lost_entries(false);
   // Members that did not reply may remember an earlier replica of this server, which the group had
   // removed. Its incarnations were below this floor.
   const uint64_t floor = context_.get_committed_membership().version() << kIncarnationCounterBits;

@@ -14,7 +14,7 @@
 namespace epochfs::raft {
 namespace {
 
-constexpr std::string_view kStoreRecordKey("\0raft", 5);
+constexpr std::string_view kStoreRecordKey = storage::kPositionKey;
 // A store that finishes no write for this long is on a full or failing disk.
 constexpr uint64_t kStoreStallTicks = 100;
 
@@ -154,8 +154,8 @@ void ReplicatedStore::write_local_record(std::string_view key, std::string value
 }
 
 bool ReplicatedStore::can_create_snapshot() const {
-  return context_.has_usable_store() &&
-         !get_damage().get_intervals()->find_overlap(kStoreRecordKey, kFirstReplicatedKey);
+  return context_.has_usable_store() && !get_damage().get_intervals()->find_overlap(
+                                            kStoreRecordKey, std::string(kStoreRecordKey) + '\0');
 }
 
 ReplicatedStore::Snapshot ReplicatedStore::create_snapshot() {

@@ -56,6 +56,10 @@ class ReplicatedStore {
 
   [[nodiscard]] const storage::KeyValueReader& get_reader() const { return store_; }
   [[nodiscard]] storage::DamageRegistry& get_damage() const { return store_.get_damage(); }
+  // See KeyValueStore::verify_files. For read_in_background.
+  [[nodiscard]] storage::FileScan verify_files(uint64_t number, uint64_t limit_bytes) const {
+    return store_.verify_files(number, limit_bytes);
+  }
   // `records` are the replicated ones of `interval` as of the submitted index.
   void repair_interval(const storage::KeyInterval& interval, proto::WriteBatch records,
                        Task on_done);

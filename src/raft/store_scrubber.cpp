@@ -21,7 +21,19 @@ constexpr uint64_t kTicksPerSecond = std::chrono::seconds(1) / kRaftTickInterval
 
 struct StoreScrubber::Step {
   std::string next_key;  // Empty once the scan has reached the end.
+  uint64_t next_file_number = 0;
   uint64_t size_bytes = 0;
+
+  void read_store(const ReplicatedStore& store, uint64_t limit_bytes) {
+    if (next_file_number != 0) {
+      const storage::FileScan scan = store.verify_files(next_file_number, limit_bytes);
+      next_file_number = scan.next_number;
+      size_bytes = scan.size_bytes;
+    }
+    if (next_file_number == 0) {
+      scan_store(store.get_reader(), limit_bytes);
+    }
+  }
 
   void scan_store(const storage::KeyValueReader& reader, uint64_t limit_bytes) {
     const std::optional<storage::KeyInterval> damage =
@@ -78,14 +90,16 @@ void StoreScrubber::start_urgent_pass() {
 void StoreScrubber::start_pass() {
   pass_lifetime_.cancel_callbacks();
   progress_.set_next_key(std::string(kFirstReplicatedKey));
+  progress_.set_next_file_number(UINT64_MAX);
   progress_.clear_scrubbed_bytes();
 }
 
 void StoreScrubber::start_step(uint64_t limit_bytes) {
   is_step_running_ = true;
-  const auto step = std::make_shared<Step>(Step{.next_key = progress_.next_key()});
+  const auto step = std::make_shared<Step>(
+      Step{.next_key = progress_.next_key(), .next_file_number = progress_.next_file_number()});
   store_.read_in_background(
-      [step, &reader = store_.get_reader(), limit_bytes] { step->scan_store(reader, limit_bytes); },
+      [step, &store = store_, limit_bytes] { step->read_store(store, limit_bytes); },
       [this,
        finish = pass_lifetime_.guard_callback([this, step] { finish_step(*step); })]() mutable {
         is_step_running_ = false;
@@ -97,6 +111,7 @@ void StoreScrubber::finish_step(const Step& step) {
   credit_bytes_ -= static_cast<int64_t>(step.size_bytes);
   progress_.set_scrubbed_bytes(progress_.scrubbed_bytes() + step.size_bytes);
   progress_.set_next_key(step.next_key);
+  progress_.set_next_file_number(step.next_file_number);
   if (step.next_key.empty()) {
     PROBE("raft.scrub_finished");
     progress_.set_finish_time_ns(runtime_.get_wall_time_ns());

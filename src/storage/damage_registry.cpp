@@ -64,10 +64,17 @@ std::vector<KeyInterval> KeyIntervalSet::list_intervals() const {
 DamageRegistry::DamageRegistry(const proto::DamageRecord& record, Callbacks callbacks)
     : callbacks_(std::move(callbacks)),
       required_key_(record.required_key()),
-      needs_replacement_(record.needs_replacement()),
-      needs_scrub_(record.needs_scrub()) {
+      has_unexplained_damage_(record.needs_replacement() && !record.is_replacement_conditional()),
+      has_unusable_file_(record.is_replacement_conditional()),
+      has_damaged_file_(!record.damaged_file_names().empty()),
+      needs_scrub_(record.needs_scrub()),
+      damaged_file_names_(record.damaged_file_names().begin(), record.damaged_file_names().end()) {
   for (const proto::KeyInterval& interval : record.intervals()) {
     intervals_->add_interval(decode_key_interval(interval));
+    wrong_intervals_.add_interval(decode_key_interval(interval));
+  }
+  for (const proto::KeyInterval& interval : record.unreadable_intervals()) {
+    wrong_intervals_.remove_interval(decode_key_interval(interval));
   }
   // A restart by the operator lets the replica try to serve again.
   if (!required_key_.empty()) {
@@ -94,9 +101,26 @@ void DamageRegistry::invalidate_snapshots() {
 void DamageRegistry::add_interval(const KeyInterval& interval) {
   PROBE("storage.damage_recorded");
   const std::scoped_lock lock(mutex_);
+  wrong_intervals_.add_interval(interval);
   intervals_->add_interval(interval);
   add_to_snapshots(interval);
   callbacks_.store_record(encode_record());
+}
+
+void DamageRegistry::add_unreadable_interval(const KeyInterval& interval) {
+  PROBE("storage.damage_recorded");
+  const std::scoped_lock lock(mutex_);
+  intervals_->add_interval(interval);
+  add_to_snapshots(interval);
+  callbacks_.store_record(encode_record());
+}
+
+std::vector<KeyInterval> DamageRegistry::list_unreadable_intervals() const {
+  std::vector<KeyInterval> intervals = intervals_->list_intervals();
+  std::erase_if(intervals, [this](const KeyInterval& interval) {
+    return wrong_intervals_.find_overlap(interval.begin, interval.end).has_value();
+  });
+  return intervals;
 }
 
 void DamageRegistry::remove_interval(const KeyInterval& interval, uint64_t generation) {
@@ -105,6 +129,7 @@ void DamageRegistry::remove_interval(const KeyInterval& interval, uint64_t gener
     return;
   }
   intervals_->remove_interval(interval);
+  wrong_intervals_.remove_interval(interval);
   unrepairable_begins_.erase(interval.begin);
   callbacks_.store_record(encode_record());
 }
@@ -113,6 +138,7 @@ void DamageRegistry::remove_keys(const std::vector<std::string>& keys) {
   const std::scoped_lock lock(mutex_);
   for (const std::string& key : keys) {
     intervals_->remove_interval(make_single_key_interval(key));
+    wrong_intervals_.remove_interval(make_single_key_interval(key));
     unrepairable_begins_.erase(key);
   }
   callbacks_.store_record(encode_record());
@@ -121,14 +147,19 @@ void DamageRegistry::remove_keys(const std::vector<std::string>& keys) {
 void DamageRegistry::clear_damage() {
   const std::scoped_lock lock(mutex_);
   intervals_->remove_interval({"", std::string(kKeyLimit)});
+  wrong_intervals_.remove_interval({"", std::string(kKeyLimit)});
   unrepairable_begins_.clear();
-  needs_replacement_ = false;
+  damaged_file_names_.clear();
+  has_damaged_file_ = false;
+  has_unusable_file_ = false;
+  has_unexplained_damage_ = false;
   needs_scrub_ = false;
   callbacks_.store_record(encode_record());
 }
 
 bool DamageRegistry::has_damage() const {
-  return intervals_->get_interval_count() != 0 || needs_replacement_ || needs_scrub_;
+  return intervals_->get_interval_count() != 0 || has_damaged_file_ || needs_replacement() ||
+         needs_scrub_;
 }
 
 void DamageRegistry::mark_unrepairable(const std::string& begin) {
@@ -141,9 +172,38 @@ bool DamageRegistry::is_unrepairable(const KeyInterval& interval) const {
   return unrepairable_begins_.contains(interval.begin);
 }
 
+void DamageRegistry::set_damaged_files(std::set<std::string> names, bool has_unusable_file,
+                                       const std::vector<KeyInterval>& unreadable_intervals) {
+  const std::scoped_lock lock(mutex_);
+  if (names == damaged_file_names_ && has_unusable_file == has_unusable_file_ &&
+      unreadable_intervals.empty()) {
+    return;
+  }
+  for (const KeyInterval& interval : unreadable_intervals) {
+    intervals_->add_interval(interval);
+    add_to_snapshots(interval);
+  }
+  damaged_file_names_ = std::move(names);
+  has_damaged_file_ = !damaged_file_names_.empty();
+  has_unusable_file_ = has_unusable_file;
+  callbacks_.store_record(encode_record());
+}
+
+void DamageRegistry::add_damaged_file(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  damaged_file_names_.insert(name);
+  has_damaged_file_ = true;
+  callbacks_.store_record(encode_record());
+}
+
+std::set<std::string> DamageRegistry::list_damaged_files() const {
+  const std::scoped_lock lock(mutex_);
+  return damaged_file_names_;
+}
+
 void DamageRegistry::require_replacement() {
   const std::scoped_lock lock(mutex_);
-  needs_replacement_ = true;
+  has_unexplained_damage_ = true;
   callbacks_.store_record(encode_record());
 }
 
@@ -179,7 +239,12 @@ proto::DamageRecord DamageRegistry::encode_record() const {
   for (const KeyInterval& interval : intervals_->list_intervals()) {
     *record.add_intervals() = encode_key_interval(interval);
   }
-  record.set_needs_replacement(needs_replacement_);
+  for (const KeyInterval& interval : list_unreadable_intervals()) {
+    *record.add_unreadable_intervals() = encode_key_interval(interval);
+  }
+  record.mutable_damaged_file_names()->Add(damaged_file_names_.begin(), damaged_file_names_.end());
+  record.set_needs_replacement(needs_replacement());
+  record.set_is_replacement_conditional(has_unusable_file_ && !has_unexplained_damage_);
   record.set_needs_scrub(needs_scrub_);
   return record;
 }

@@ -59,7 +59,12 @@ class DamageRegistry {
   // Makes every key of every existing snapshot unreadable.
   void invalidate_snapshots();
 
+  // The store's values in `interval` may be wrong.
   void add_interval(const KeyInterval& interval);
+  // The store's files hold the right values, so the damage ends if they become readable again.
+  void add_unreadable_interval(const KeyInterval& interval);
+  // Returns the intervals to which only add_unreadable_interval has contributed.
+  [[nodiscard]] std::vector<KeyInterval> list_unreadable_intervals() const;
   // Does nothing if the intervals no longer have `generation`.
   void remove_interval(const KeyInterval& interval, uint64_t generation);
   // `keys` have new and durable values.
@@ -71,9 +76,19 @@ class DamageRegistry {
   void mark_unrepairable(const std::string& begin);
   [[nodiscard]] bool is_unrepairable(const KeyInterval& interval) const;
 
-  // The store has damage that no write can remove.
+  // Replaces the set of damaged files, and adds `unreadable_intervals` in the same record. The
+  // store needs a replacement while `has_unusable_file`.
+  void set_damaged_files(std::set<std::string> names, bool has_unusable_file,
+                         const std::vector<KeyInterval>& unreadable_intervals);
+  void add_damaged_file(const std::string& name);
+  [[nodiscard]] std::set<std::string> list_damaged_files() const;
+
+  // The store has damage that no write can remove, and whose end no inspection can confirm.
   void require_replacement();
-  [[nodiscard]] bool needs_replacement() const { return needs_replacement_; }
+  [[nodiscard]] bool has_unexplained_damage() const { return has_unexplained_damage_; }
+  [[nodiscard]] bool needs_replacement() const {
+    return has_unexplained_damage_ || has_unusable_file_;
+  }
   // The store has damage at an unknown key.
   void set_needs_scrub(bool needs_scrub);
   [[nodiscard]] bool needs_scrub() const { return needs_scrub_; }
@@ -91,11 +106,15 @@ class DamageRegistry {
   const Callbacks callbacks_;
   const std::string required_key_;
   const std::shared_ptr<KeyIntervalSet> intervals_ = std::make_shared<KeyIntervalSet>();
-  std::atomic<bool> needs_replacement_;
+  std::atomic<bool> has_unexplained_damage_;
+  std::atomic<bool> has_unusable_file_;
+  std::atomic<bool> has_damaged_file_;
   std::atomic<bool> needs_scrub_;
   mutable std::mutex mutex_;  // Serializes the changes, and guards the following members.
   std::vector<std::weak_ptr<KeyIntervalSet>> snapshot_intervals_;
   std::set<std::string> unrepairable_begins_;
+  KeyIntervalSet wrong_intervals_;  // The part of `intervals_` that add_interval has added.
+  std::set<std::string> damaged_file_names_;
 };
 
 }  // namespace epochfs::storage

@@ -112,6 +112,11 @@ Result<void> File::write_back_range(uint64_t offset, uint64_t size_bytes) const 
       "sync_file_range");
 }
 
+Result<void> File::evict_cached_pages() const {
+  const int error_number = ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED);
+  return error_number == 0 ? Result<void>() : make_path_error(error_number, "fadvise", path_);
+}
+
 Result<void> File::sync_data() const { return check_call(::fdatasync(descriptor_), "fdatasync"); }
 
 Result<void> File::sync_data_and_metadata() const {

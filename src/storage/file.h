@@ -43,6 +43,8 @@ class File {
   [[nodiscard]] Result<void> punch_hole(uint64_t offset, uint64_t size_bytes) const;
   // Waits until the disk has accepted the range. That does not make it durable.
   [[nodiscard]] Result<void> write_back_range(uint64_t offset, uint64_t size_bytes) const;
+  // Makes later reads of the synced content come from the disk.
+  [[nodiscard]] Result<void> evict_cached_pages() const;
   [[nodiscard]] Result<void> sync_data() const;
   [[nodiscard]] Result<void> sync_data_and_metadata() const;
   // Makes all files of its file system durable.

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "proto/storage.pb.h"
@@ -14,6 +16,9 @@ namespace epochfs::storage {
 
 // Keys below this one belong to one replica, and are not replicated.
 inline constexpr std::string_view kFirstReplicatedKey = "\x01";
+// Holds the position that a store reflects. If its value is damaged when the store opens, it
+// reverts to the one that it had at the last flush, while all other keys keep their later values.
+inline constexpr std::string_view kPositionKey("\0raft", 5);
 // Every key of a replica is below this one.
 inline constexpr std::string_view kKeyLimit = "\xff";
 
@@ -72,6 +77,13 @@ class KeyValueReader {
 
 class DamageRegistry;
 
+// The result of KeyValueStore::verify_files.
+struct FileScan {
+  uint64_t next_number = 0;  // 0 if no file remains.
+  uint64_t size_bytes = 0;
+  std::vector<std::string> damaged_names;  // Of the files whose damage concerns no particular key.
+};
+
 // The state of one replica. It has no log of its own: after a crash it holds a prefix of the
 // applied batches, including at least those before the last completed flush.
 //
@@ -107,6 +119,10 @@ class KeyValueStore : public KeyValueReader {
   // Durably makes `records` the whole content of `interval`, in order with the batches. The
   // interval stays damaged if further damage is found meanwhile.
   virtual void repair_interval(const KeyInterval& interval, const proto::WriteBatch& records) = 0;
+  // Reads about `limit_bytes` of the store's files from the disk, from the one with `number`
+  // downwards, and records their damage. A scan of the keys after all files covers the remaining
+  // bytes, also from the disk. May run in the background.
+  virtual FileScan verify_files(uint64_t /*number*/, uint64_t /*limit_bytes*/) { return {}; }
 
  private:
   [[nodiscard]] virtual const KeyValueReader& get_reader() const = 0;

@@ -76,8 +76,8 @@ class RetryingFileSystem final : public rocksdb::FileSystemWrapper {
 
 }  // namespace
 
-std::unique_ptr<rocksdb::Env> make_retrying_environment(std::function<void()> on_disk_full) {
-  return rocksdb::NewCompositeEnv(std::make_shared<RetryingFileSystem>(std::move(on_disk_full)));
+std::shared_ptr<rocksdb::FileSystem> make_retrying_file_system(std::function<void()> on_disk_full) {
+  return std::make_shared<RetryingFileSystem>(std::move(on_disk_full));
 }
 
 }  // namespace epochfs::storage

@@ -17,6 +17,7 @@
 #include "base/units.h"
 #include "storage/file.h"
 #include "storage/garbage_collector.h"
+#include "storage/table_format.h"
 #include "storage/table_rebuild.h"
 
 namespace epochfs::storage {
@@ -120,7 +121,7 @@ rocksdb::Options make_database_options(uint64_t memory_bytes) {
   // A rebuilt table lacks the properties from which its id derives.
   options.verify_sst_unique_id_in_manifest = false;
 #if ROCKSDB_MAJOR * 100 + ROCKSDB_MINOR >= 806
-  // A table has fewer records than its properties say once a damaged block is dropped.
+  // A table has fewer records than its properties say once a damaged block is masked.
   options.compaction_verify_record_count = false;
 #endif
   return options;
@@ -140,7 +141,7 @@ Result<std::unique_ptr<rocksdb::DB>> open_database(const std::filesystem::path& 
     if (!status.ok()) {
       database.reset();
     }
-  } while (status.IsCorruption() && rebuild_damaged_tables(directory, options, status.ToString()));
+  } while (status.IsCorruption() && rebuild_damaged_tables(directory, options));
   if (is_unknown_format(status)) {
     return make_error(std::errc::not_supported,
                       "directory={:?} has a format that RocksDB {} cannot read. Start the build "

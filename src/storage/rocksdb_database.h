@@ -15,8 +15,6 @@ namespace epochfs::storage {
 
 // Smaller values are stored in the tables, and larger ones in blob files.
 inline constexpr uint64_t kMinBlobBytes = 8192;
-// The default rises with RocksDB's releases, and an older release cannot read the result.
-inline constexpr uint32_t kTableFormatVersion = 5;
 
 [[nodiscard]] rocksdb::Options make_database_options(uint64_t memory_bytes);
 

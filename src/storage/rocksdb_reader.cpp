@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <thread>
@@ -53,6 +54,7 @@ class SharedDatabase::Reader final : public RawReader {
 
   [[nodiscard]] Result<std::optional<std::string>> read_value(std::string_view key) const override {
     const std::shared_ptr<rocksdb::DB> database = acquire_handle();
+    const auto read_token = begin_read();
     std::string value;
     const rocksdb::Status status =
         database == nullptr ? rocksdb::Status::NotFound() : database->Get(options_, key, &value);
@@ -76,6 +78,7 @@ class SharedDatabase::Reader final : public RawReader {
         ++shared_.scan_generation_;
       }
     };
+    const auto read_token = begin_read();
     const rocksdb::Slice upper_bound(end);
     const auto iterator =
         create_iterator(*database, options_, end.empty() ? nullptr : &upper_bound);
@@ -93,24 +96,37 @@ class SharedDatabase::Reader final : public RawReader {
       return std::nullopt;
     }
     spdlog::error("found damaged data in directory={:?}: {}", database->GetName(), error.message);
-    const std::scoped_lock lock(shared_.diagnosis_mutex_);
-    if (record_table_damage(*database, key, error.message, shared_.damage_)) {
+    if (const std::optional<LiveFile> table = find_named_table(*database, error.message)) {
+      if (!shared_.damaged_files_.verify_file(*database, *table).error_message.empty()) {
+        shared_.damage_.add_unreadable_interval(
+            {std::string(key), std::max(std::string(key) + '\0', table->interval.end)});
+      }
       return std::nullopt;
     }
+    const std::scoped_lock lock(shared_.diagnosis_mutex_);
+    const auto read_token = shared_.damaged_files_.begin_cached_read();
     std::optional<std::string> damaged_key = find_unreadable_value(*database, options_, key);
     if (!damaged_key) {
       return std::nullopt;
     }
     // A snapshot's value may have been overwritten since.
     if (std::string value; is_damage(database->Get({}, *damaged_key, &value))) {
-      shared_.damage_.add_interval(make_single_key_interval(*damaged_key));
+      shared_.damage_.add_unreadable_interval(make_single_key_interval(*damaged_key));
     } else if (snapshot_intervals_ != nullptr) {
       snapshot_intervals_->add_interval(make_single_key_interval(*damaged_key));
     }
     return damaged_key;
   }
 
+  void drop_cached_records() override {
+    shared_.damaged_files_.drop_cached_blocks(*acquire_handle());
+  }
+
  private:
+  [[nodiscard]] std::shared_ptr<const void> begin_read() const {
+    return options_.fill_cache ? shared_.damaged_files_.begin_cached_read() : nullptr;
+  }
+
   // A snapshot of an earlier database reads nothing. All its keys count as damaged by then.
   [[nodiscard]] std::shared_ptr<rocksdb::DB> acquire_handle() const {
     std::shared_ptr<rocksdb::DB> database = shared_.acquire_handle();

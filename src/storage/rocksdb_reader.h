@@ -10,6 +10,7 @@
 #include <set>
 
 #include "storage/damage_registry.h"
+#include "storage/damaged_files.h"
 #include "storage/verifying_reader.h"
 
 namespace epochfs::storage {
@@ -17,7 +18,8 @@ namespace epochfs::storage {
 // The database that a store shares with its snapshots, and can close under them. Thread-safe.
 class SharedDatabase {
  public:
-  explicit SharedDatabase(DamageRegistry& damage) : damage_(damage) {}
+  SharedDatabase(DamageRegistry& damage, DamagedFiles& damaged_files)
+      : damage_(damage), damaged_files_(damaged_files) {}
 
   void set_database(std::unique_ptr<rocksdb::DB> database);
   // Waits for the results of acquire_handle, and invalidates all snapshots.
@@ -31,13 +33,14 @@ class SharedDatabase {
   // A scan keeps the files that a compaction replaces. It ends without any write.
   void wait_for_snapshot_scans() const;
 
-  // Held while a reader confirms and records damage.
+  // Held while a reader confirms and records the damage of a value.
   [[nodiscard]] std::mutex& get_diagnosis_mutex() { return diagnosis_mutex_; }
 
  private:
   class Reader;
 
   DamageRegistry& damage_;
+  DamagedFiles& damaged_files_;
   std::mutex diagnosis_mutex_;
   std::atomic<int> snapshot_scan_count_ = 0;
   std::atomic<uint64_t> scan_generation_ = 0;  // How often that count has returned to 0.

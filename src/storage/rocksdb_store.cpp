@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <rocksdb/db.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <atomic>
@@ -11,15 +12,22 @@
 #include <thread>
 #include <utility>
 
+#include "base/probe.h"
 #include "storage/damage_file.h"
+#include "storage/damage_recheck.h"
 #include "storage/damage_registry.h"
+#include "storage/damaged_files.h"
 #include "storage/file.h"
+#include "storage/file_inspection.h"
 #include "storage/garbage_collector.h"
+#include "storage/masking_file_system.h"
+#include "storage/record_file.h"
 #include "storage/retrying_environment.h"
 #include "storage/rocksdb_damage.h"
 #include "storage/rocksdb_database.h"
 #include "storage/rocksdb_reader.h"
 #include "storage/store_repair.h"
+#include "storage/table_rebuild.h"
 
 namespace epochfs::storage {
 namespace {
@@ -31,6 +39,10 @@ constexpr std::chrono::milliseconds kBacklogPollInterval(10);
 // While blob collection is enabled, compactions copy the live blobs of the oldest files, however
 // little garbage those hold.
 constexpr double kMaxBlobGarbageRatio = GarbageCollector::kMaxBlobGarbageRatio;
+
+// In the store's directory.
+constexpr std::string_view kMaskRecordName = "MASKS";
+constexpr std::string_view kFlushRecordName = "FLUSHED";
 
 // The two databases of erase_all.
 Path get_new_path(const Path& directory) { return directory.string() + ".new"; }
@@ -50,27 +62,31 @@ class RocksDbStore final : public DiskStore {
         options_(std::move(options)),
         damage_(damage, {.store_record = std::bind_front(&RocksDbStore::store_damage, this),
                          .restart_process = options_.on_damage}),
-        environment_(options_.on_disk_full ? make_retrying_environment(options_.on_disk_full)
-                                           : nullptr) {
-    has_damaged_blobs_ = damage_.has_damage();
-  }
+        file_system_(std::make_shared<MaskingFileSystem>(
+            options_.on_disk_full ? make_retrying_file_system(options_.on_disk_full)
+                                  : rocksdb::FileSystem::Default())) {}
 
   Result<void> open_files() {
     RETURN_IF_ERROR(remove_durably(get_old_path(directory_)));
-    rocksdb::Options options = make_database_options(options_.memory_bytes);
-    options.blob_file_size = options_.blob_file_bytes;
-    // Level 0 is compacted at the size of the base level too.
-    options.max_bytes_for_level_base = options_.compaction_bytes;
-    options.max_compaction_bytes = options_.compaction_bytes;
-    options.target_file_size_base = options_.compaction_bytes / 3;
-    options.disable_auto_compactions = damage_.needs_replacement();
-    if (environment_ != nullptr) {
-      options.env = environment_.get();
+    ASSIGN_OR_RETURN(const auto flush_record,
+                     load_record_file<proto::FlushRecord>(directory_ / kFlushRecordName));
+    const proto::FlushRecord flushed_state = flush_record.value_or(proto::FlushRecord());
+    RETURN_IF_ERROR(verify_closed_manifest(directory_, flushed_state.manifest_name(),
+                                           flushed_state.manifest_bytes()));
+    RETURN_IF_ERROR(open_tables());
+    // The failed read may have found damaged metadata, which only a closed database can rebuild.
+    if (!read_value(kPositionKey) && damage_.needs_replacement()) {
+      database_.close_database();
+      RETURN_IF_ERROR(open_tables());
     }
-    ASSIGN_OR_RETURN(std::unique_ptr<rocksdb::DB> database, open_database(directory_, options));
-    garbage_collector_ =
-        std::make_unique<GarbageCollector>(*database, [this] { return may_move_blobs(); });
-    database_.set_database(std::move(database));
+    if (!read_value(kPositionKey) && flush_record) {
+      revert_position(*flush_record);
+    }
+    has_position_ = false;
+    if (const Result<std::optional<std::string>> position = read_value(kPositionKey)) {
+      set_position(*position);
+      store_flush_record(*position);
+    }
     return {};
   }
 
@@ -89,6 +105,11 @@ class RocksDbStore final : public DiskStore {
     rocksdb::WriteOptions options;
     options.disableWAL = true;
     check_write(database_.acquire_handle()->Write(options, &writes));
+    for (const proto::KeyValueWrite& write : batch.writes()) {
+      if (write.key() == kPositionKey) {
+        set_position(write.has_value() ? std::optional(write.value()) : std::nullopt);
+      }
+    }
     if (!batch.writes().empty() && batch.writes(0).key() >= kFirstReplicatedKey) {
       has_applied_batch_ = true;
     }
@@ -101,12 +122,21 @@ class RocksDbStore final : public DiskStore {
   }
 
   void repair_interval(const KeyInterval& interval, const proto::WriteBatch& records) override {
+    const std::scoped_lock lock(damaged_files_.get_repair_mutex());
     rewrite_interval(*this, reader_.get_raw_reader(), interval, records);
+    damaged_files_.finish_repairs(*database_.acquire_handle());
+  }
+
+  FileScan verify_files(uint64_t number, uint64_t limit_bytes) override {
+    const std::shared_ptr<rocksdb::DB> database = database_.acquire_handle();
+    return database == nullptr ? FileScan()
+                               : damaged_files_.verify_files(*database, number, limit_bytes);
   }
 
   void collect_garbage(const CollectionLimits& limits) override {
     const std::shared_lock lock(replacement_mutex_);
-    if (damage_.needs_replacement()) {
+    damage_recheck_.advance_tick(*database_.acquire_handle(), reader_.get_raw_reader());
+    if (!may_compact()) {
       return;
     }
     // The tables refer to an overwritten blob until they are compacted.
@@ -130,10 +160,18 @@ class RocksDbStore final : public DiskStore {
 
   void flush_batches() override {
     const std::shared_lock lock(replacement_mutex_);
+    const std::scoped_lock flush_lock(flush_mutex_);
+    std::unique_lock position_lock(position_mutex_);
+    const bool has_position = has_position_;
+    const std::optional<std::string> position = position_;
+    position_lock.unlock();
     rocksdb::FlushOptions options;
     // Otherwise the flush waits for compactions, and the replica's log grows meanwhile.
     options.allow_write_stall = true;
     check_write(database_.acquire_handle()->Flush(options));
+    if (has_position) {
+      store_flush_record(position);
+    }
     update_blob_garbage_collection(*database_.acquire_handle());
   }
 
@@ -166,6 +204,73 @@ class RocksDbStore final : public DiskStore {
  private:
   [[nodiscard]] const KeyValueReader& get_reader() const override { return reader_; }
 
+  Result<void> open_tables() {
+    rocksdb::Options options = make_database_options(options_.memory_bytes);
+    options.blob_file_size = options_.blob_file_bytes;
+    // Level 0 is compacted at the size of the base level too.
+    options.max_bytes_for_level_base = options_.compaction_bytes;
+    options.max_compaction_bytes = options_.compaction_bytes;
+    options.target_file_size_base = options_.compaction_bytes / 3;
+    options.disable_auto_compactions = damage_.has_damage();
+    options.env = environment_.get();
+    ASSIGN_OR_RETURN(const auto masks,
+                     load_record_file<proto::MaskRecord>(directory_ / kMaskRecordName));
+    damaged_files_.load_masks(masks.value_or(proto::MaskRecord()));
+    if (!damage_.list_damaged_files().empty()) {
+      rebuild_damaged_tables(directory_, options);
+    }
+    ASSIGN_OR_RETURN(std::unique_ptr<rocksdb::DB> database, open_database(directory_, options));
+    damaged_files_.inspect_recorded_files(*database);
+    has_damaged_blobs_ = damage_.has_damage() || damaged_files_.has_masks();
+    garbage_collector_ =
+        std::make_unique<GarbageCollector>(*database, [this] { return may_move_blobs(); });
+    database_.set_database(std::move(database));
+    damage_recheck_.remove_readable_intervals(*database_.acquire_handle(),
+                                              reader_.get_raw_reader());
+    return {};
+  }
+
+  void set_position(std::optional<std::string> position) {
+    const std::scoped_lock lock(position_mutex_);
+    has_position_ = true;
+    position_ = std::move(position);
+  }
+
+  // The tables must hold `position` or a later one.
+  void store_flush_record(const std::optional<std::string>& position) {
+    const LiveFile manifest = get_manifest(*database_.acquire_handle());
+    proto::FlushRecord record;
+    if (position) {
+      record.set_position(*position);
+    }
+    record.set_manifest_name(manifest.get_name());
+    record.set_manifest_bytes(manifest.size_bytes);
+    retry_on_full_disk([&] { return store_record_file(directory_ / kFlushRecordName, record); });
+  }
+
+  void revert_position(const proto::FlushRecord& record) {
+    PROBE("storage.position_reverted");
+    spdlog::warn("the store in directory={:?} resumes from the position of its last flush",
+                 directory_.string());
+    const std::shared_ptr<rocksdb::DB> database = database_.acquire_handle();
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    check_write(record.has_position() ? database->Put(options, kPositionKey, record.position())
+                                      : database->Delete(options, kPositionKey));
+    rocksdb::FlushOptions flush_options;
+    flush_options.allow_write_stall = true;
+    check_write(database->Flush(flush_options));
+    damage_.remove_keys({std::string(kPositionKey)});
+  }
+
+  [[nodiscard]] bool may_compact() const {
+    return !damage_.has_unexplained_damage() && !damaged_files_.are_compactions_stopped();
+  }
+
+  void store_masks(const proto::MaskRecord& masks) const {
+    retry_on_full_disk([&] { return store_record_file(directory_ / kMaskRecordName, masks); });
+  }
+
   void retry_on_full_disk(const std::function<Result<void>()>& call) const {
     get_or_abort(retry_while_disk_is_full(options_.on_disk_full, call));
   }
@@ -191,13 +296,12 @@ class RocksDbStore final : public DiskStore {
       CHECK(status.ok(), "RocksDB directory={:?}: {}", directory_.string(), status.ToString());
       return;
     }
-    const std::scoped_lock lock(database_.get_diagnosis_mutex());
-    if (!record_table_damage(*database_.acquire_handle(), {}, status.ToString(), damage_)) {
-      if (may_have_moved_blobs_) {
-        damage_.set_needs_scrub(true);
-      } else {
-        damage_.require_replacement();
-      }
+    const std::shared_ptr<rocksdb::DB> database = database_.acquire_handle();
+    const std::optional<LiveFile> table = find_named_table(*database, status.ToString());
+    if (!table && may_have_moved_blobs_) {
+      damage_.set_needs_scrub(true);
+    } else if (!table || !damaged_files_.report_to_next_start(*database, *table)) {
+      damage_.require_replacement();
     }
     damage_.restart_process(status.ToString());
   }
@@ -209,7 +313,8 @@ class RocksDbStore final : public DiskStore {
       return;
     }
     unchecked_bytes_ = 0;
-    while (garbage_collector_->has_compaction_backlog(options_.get_temporary_bytes() / 2)) {
+    while (may_compact() &&
+           garbage_collector_->has_compaction_backlog(options_.get_temporary_bytes() / 2)) {
       std::this_thread::sleep_for(kBacklogPollInterval);
     }
   }
@@ -217,7 +322,7 @@ class RocksDbStore final : public DiskStore {
   // An overwrite needs no grant, so only this bounds the garbage that it leaves in blob files.
   void collect_garbage_in_shortage(uint64_t blob_bytes) {
     uncollected_bytes_ += blob_bytes;
-    if (!options_.check_space_shortage || damage_.needs_replacement() ||
+    if (!options_.check_space_shortage || !may_compact() ||
         uncollected_bytes_ <
             std::max(options_.get_temporary_bytes() / 4, kBacklogCheckIntervalBytes)) {
       return;
@@ -252,8 +357,12 @@ class RocksDbStore final : public DiskStore {
   const RocksDbStoreOptions options_;
   std::atomic<bool> has_damaged_blobs_ = false;  // Possibly, and perhaps only overwritten ones.
   DamageRegistry damage_;
-  const std::unique_ptr<rocksdb::Env> environment_;  // Null for the default one.
-  SharedDatabase database_{damage_};
+  const std::shared_ptr<MaskingFileSystem> file_system_;
+  const std::unique_ptr<rocksdb::Env> environment_ = rocksdb::NewCompositeEnv(file_system_);
+  DamagedFiles damaged_files_{damage_, file_system_,
+                              std::bind_front(&RocksDbStore::store_masks, this)};
+  DamageRecheck damage_recheck_{damage_, damaged_files_};
+  SharedDatabase database_{damage_, damaged_files_};
   const VerifyingReader reader_ = database_.create_reader();
   // Keeps the threads that flush and collect garbage away from erase_all.
   mutable std::shared_mutex replacement_mutex_;
@@ -263,6 +372,10 @@ class RocksDbStore final : public DiskStore {
   std::atomic<uint64_t> unchecked_bytes_ = 0;
   std::atomic<bool> is_collecting_blobs_ = false;
   std::atomic<bool> has_applied_batch_ = false;
+  std::mutex flush_mutex_;     // Orders the writes of the flush record.
+  std::mutex position_mutex_;  // Guards the following members.
+  bool has_position_ = false;  // False while the value of kPositionKey is unknown.
+  std::optional<std::string> position_;
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "storage/store_repair.h"
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -10,11 +11,31 @@
 #include "storage/damage_registry.h"
 
 namespace epochfs::storage {
+namespace {
+
+bool has_exact_records(const RawReader& raw_reader, const KeyInterval& interval,
+                       const proto::WriteBatch& records) {
+  std::map<std::string_view, std::string_view> missing_records;
+  for (const proto::KeyValueWrite& record : records.writes()) {
+    missing_records[record.key()] = record.value();
+  }
+  bool is_equal = true;
+  const auto compare_record = [&](std::string_view key, std::string_view value) {
+    const auto record = missing_records.extract(key);
+    is_equal = !record.empty() && record.mapped() == value;
+    return is_equal;
+  };
+  return raw_reader.scan_range(interval.begin, interval.end, compare_record) && is_equal &&
+         missing_records.empty();
+}
+
+}  // namespace
 
 // One block of a table can span far more records than it holds, so only differences are written.
 void rewrite_interval(KeyValueStore& store, RawReader& raw_reader, const KeyInterval& interval,
                       const proto::WriteBatch& records) {
   const uint64_t generation = store.get_damage().get_intervals()->get_generation();
+  raw_reader.drop_cached_records();
   proto::WriteBatch changes;
   std::set<std::string_view> keys;
   for (const proto::KeyValueWrite& record : records.writes()) {
@@ -44,7 +65,7 @@ void rewrite_interval(KeyValueStore& store, RawReader& raw_reader, const KeyInte
   }
   store.apply_batch(changes);
   store.flush_batches();
-  if (scan) {
+  if (scan && has_exact_records(raw_reader, interval, records)) {
     store.get_damage().remove_interval(interval, generation);
   }
 }

@@ -2,14 +2,9 @@
 
 #include <google/protobuf/io/coded_stream.h>
 #include <rocksdb/db.h>
-#include <rocksdb/sst_file_reader.h>
-#include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
-#include <xxhash.h>
 
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <optional>
 #include <string>
 #include <utility>
@@ -18,7 +13,7 @@
 #include "base/probe.h"
 #include "storage/binary_struct.h"
 #include "storage/file.h"
-#include "storage/rocksdb_database.h"
+#include "storage/table_format.h"
 
 namespace epochfs::storage {
 namespace {
@@ -26,13 +21,6 @@ namespace {
 using Entries = std::vector<std::pair<std::string, std::string>>;
 
 constexpr size_t kRestartInterval = 16;
-constexpr size_t kSequenceBytes = 8;  // The suffix that makes a user key an internal key.
-constexpr size_t kTrailerBytes = 5;   // The compression type and the checksum of a block.
-constexpr size_t kFooterBytes = 53;
-constexpr size_t kFooterVersionOffset = 41;
-constexpr uint64_t kTableMagicNumber = 0x88e241b785f4cff7;
-// Follows the checksum type in the footers of table format 6 and later.
-constexpr std::string_view kExtendedMagic("\x3e\x00\x7a\x00", 4);
 
 struct DataBlock {
   uint64_t offset = 0;
@@ -44,17 +32,6 @@ struct DataBlock {
 
 std::string_view get_user_key(std::string_view internal_key) {
   return internal_key.substr(0, internal_key.size() - kSequenceBytes);
-}
-
-std::string encode_varint(uint64_t number) {
-  std::array<uint8_t, 10> bytes{};
-  return {bytes.data(),
-          google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(number, bytes.data())};
-}
-
-std::string encode_trailer(std::string_view block) {
-  const auto checksum = static_cast<uint32_t>(XXH3_64bits(block.data(), block.size()));
-  return std::string(1, '\0').append(get_struct_bytes(checksum));
 }
 
 // Returns nothing unless an intact data block starts at `offset`.
@@ -94,8 +71,8 @@ std::optional<DataBlock> parse_data_block(std::string_view table, uint64_t offse
   return block;
 }
 
-// Appends a block with `entries`, which are ascending, and returns its encoded handle.
-std::string append_block(std::string& table, const Entries& entries) {
+// Appends a block with `entries`, which are ascending, and returns its handle.
+BlockHandle append_block(std::string& table, const Entries& entries) {
   std::string block;
   std::string restart_array(sizeof(uint32_t), '\0');
   std::string_view previous_key;
@@ -112,7 +89,7 @@ std::string append_block(std::string& table, const Entries& entries) {
   }
   block.append(restart_array);
   block.append(get_struct_bytes(static_cast<uint32_t>(restart_array.size() / sizeof(uint32_t))));
-  std::string handle = encode_varint(table.size()) + encode_varint(block.size());
+  const BlockHandle handle{table.size(), block.size()};
   table.append(block).append(encode_trailer(block));
   return handle;
 }
@@ -129,36 +106,26 @@ Result<std::string> replace_metadata(const std::string& table,
   uint64_t entry_count = 0;
   for (const DataBlock& block : blocks) {
     index.emplace_back(has_user_keys ? get_user_key(block.last_key) : block.last_key,
-                       encode_varint(block.offset) + encode_varint(block.size_bytes));
+                       encode_block_handle({block.offset, block.size_bytes}));
     entry_count += block.entry_count;
   }
   const uint64_t data_bytes = blocks.back().offset + blocks.back().size_bytes + kTrailerBytes;
   std::string rebuilt = table.substr(0, data_bytes);
-  const std::string index_handle = append_block(rebuilt, index);
-  const std::string properties_handle = append_block(
+  const BlockHandle index_handle = append_block(rebuilt, index);
+  const BlockHandle properties_handle = append_block(
       rebuilt, {{"rocksdb.data.size", encode_varint(data_bytes)},
                 {"rocksdb.index.key.is.user.key", encode_varint(has_user_keys ? 1 : 0)},
                 {"rocksdb.num.entries", encode_varint(entry_count)},
                 {"rocksdb.raw.value.size", encode_varint(data_bytes)}});
-  std::string footer(1, rocksdb::kXXH3);
-  footer.append(append_block(rebuilt, {{"rocksdb.properties", properties_handle}}));
-  footer.append(index_handle).resize(kFooterVersionOffset);
-  footer.append(get_struct_bytes(kTableFormatVersion)).append(get_struct_bytes(kTableMagicNumber));
+  const std::string footer = encode_footer(
+      append_block(rebuilt, {{"rocksdb.properties", encode_block_handle(properties_handle)}}),
+      index_handle);
   if (rebuilt.size() + kFooterBytes > table.size()) {
     return make_error(std::errc::file_too_large, "the new index exceeds size_bytes={}",
                       table.size());
   }
   rebuilt.resize(table.size() - kFooterBytes);
   return rebuilt.append(footer);
-}
-
-// The footer of the pinned format has no checksum. Its version counts as damaged only if it differs
-// in one bit, in a footer without the layout of the later formats.
-bool has_later_format(std::string_view footer) {
-  const auto version = decode_struct<uint32_t>(footer.substr(kFooterVersionOffset));
-  return version > kTableFormatVersion && version <= UINT8_MAX &&
-         (footer.substr(1).starts_with(kExtendedMagic) ||
-          !std::has_single_bit(version ^ kTableFormatVersion));
 }
 
 Result<void> rebuild_table(const std::filesystem::path& path,
@@ -202,19 +169,19 @@ std::vector<rocksdb::LiveFileMetaData> list_tables(const std::filesystem::path& 
 
 }  // namespace
 
-bool rebuild_damaged_tables(const std::filesystem::path& directory, rocksdb::Options options,
-                            std::string_view error_message) {
+bool rebuild_damaged_tables(const std::filesystem::path& directory, rocksdb::Options options) {
   options.paranoid_checks = false;
   bool has_rebuilt_table = false;
   for (const rocksdb::LiveFileMetaData& metadata : list_tables(directory, options)) {
     const std::string path = metadata.db_path + metadata.name;
-    if (error_message.find(metadata.name) == std::string_view::npos &&
-        rocksdb::SstFileReader(rocksdb::Options()).Open(path).ok()) {
+    const auto blocks = TableFile::open_path(path).and_then(&TableFile::list_data_blocks);
+    if (blocks || blocks.error().code != kDamageErrorCode) {
       continue;
     }
     if (const Result<void> result = rebuild_table(path, metadata); result) {
       PROBE("storage.table_rebuilt");
-      spdlog::error("rebuilt the damaged metadata of the table path={:?}: {}", path, error_message);
+      spdlog::error("rebuilt the damaged metadata of the table path={:?}: {}", path,
+                    blocks.error().message);
       has_rebuilt_table = true;
     } else {
       spdlog::error("cannot rebuild the table path={:?}: {}", path, result.error().message);

@@ -25,6 +25,8 @@ class RawReader {
   // Finds and records the damage for which a read at or after `key` has failed with `error`. If
   // that is one unreadable value, returns its key.
   virtual std::optional<std::string> record_damage(std::string_view key, const Error& error) = 0;
+  // Afterwards no read returns a cached record that the recorded damage has hidden.
+  virtual void drop_cached_records() {}
 };
 
 // Returns only the records of `raw_reader` that are outside `damaged_intervals`.

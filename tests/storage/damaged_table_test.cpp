@@ -4,6 +4,7 @@
 #include "storage/file.h"
 #include "storage/rocksdb_database.h"
 #include "storage/rocksdb_store.h"
+#include "storage/table_format.h"
 #include "storage_fixture.h"
 
 namespace epochfs::storage {

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <mutex>
+#include <optional>
 #include <stop_token>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -65,6 +67,7 @@ class CheckedStore::Check {
   struct Scan {
     std::mutex mutex;
     std::shared_ptr<const storage::KeyValueReader> snapshot;
+    std::optional<std::vector<std::string>> file_damage;  // The first scan verifies the files.
     proto::ReplicaCheckReply report;
   };
 
@@ -100,12 +103,17 @@ class CheckedStore::Check {
     has_records_ = includes_records;
     timer_.cancel();
     store_.runtime_.run_in_background(
-        [scan = scan_, shard_id = store_.shard_id_, includes_records,
+        [scan = scan_, &store = store_.store_, shard_id = store_.shard_id_, includes_records,
          token = stop_source_.get_token()] {
           const std::scoped_lock lock(scan->mutex);
-          if (scan->snapshot) {
-            scan->report = check_snapshot(*scan->snapshot, shard_id, includes_records, token);
+          if (!scan->snapshot) {
+            return;
           }
+          if (!scan->file_damage) {
+            scan->file_damage = check_store_files(store, token);
+          }
+          scan->report = check_snapshot(*scan->snapshot, shard_id, includes_records, token);
+          scan->report.mutable_damage()->Add(scan->file_damage->begin(), scan->file_damage->end());
         },
         lifetime_.guard_callback([this] {
           is_scanning_ = false;
@@ -177,8 +185,18 @@ void CheckedStore::release_idle_snapshots() {
 }
 
 void CheckedStore::handle_check_request(const proto::ReplicaCheckRequest& request,
-                                        const Requester& requester) {
-  get_check(request.check_id()).add_request(request, requester);
+                                        const Requester& requester,
+                                        const Result<void>& authorization) {
+  if (authorization) {
+    get_check(request.check_id()).add_request(request, requester);
+  } else if (authorization.error().code == storage::kDamageErrorCode) {
+    proto::Message message;
+    message.mutable_replica_check_reply()->add_damage("the list of revoked credentials");
+    message.mutable_replica_check_reply()->set_has_unreadable_records(true);
+    requester.send_reply(std::move(message));
+  } else {
+    requester.send_failure(authorization.error());
+  }
 }
 
 CheckedStore::Check& CheckedStore::get_check(uint64_t check_id) {

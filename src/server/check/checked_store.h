@@ -23,7 +23,9 @@ class CheckedStore final : public storage::KeyValueStore {
 
   // The batch that the leader proposes to start a check.
   [[nodiscard]] static proto::WriteBatch make_marker_batch(uint64_t check_id);
-  void handle_check_request(const proto::ReplicaCheckRequest& request, const Requester& requester);
+  // If damage has prevented the `authorization`, the reply reports only that.
+  void handle_check_request(const proto::ReplicaCheckRequest& request, const Requester& requester,
+                            const Result<void>& authorization);
   // Must be called in a task after apply_batch, which may run in the background.
   void start_marked_checks();
   // Lets the store collect garbage. A check that still needs one of the snapshots starts again.
@@ -42,6 +44,9 @@ class CheckedStore final : public storage::KeyValueStore {
   void repair_interval(const storage::KeyInterval& interval,
                        const proto::WriteBatch& records) override {
     store_.repair_interval(interval, records);
+  }
+  storage::FileScan verify_files(uint64_t number, uint64_t limit_bytes) override {
+    return store_.verify_files(number, limit_bytes);
   }
 
  private:

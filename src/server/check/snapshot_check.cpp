@@ -9,20 +9,25 @@
 #include <string>
 #include <utility>
 
+#include "base/units.h"
 #include "model/limits.h"
 #include "server/check/record_checker.h"
+#include "server/message_record.h"
 #include "server/record_key.h"
+#include "storage/damage_registry.h"
 #include "storage/page_cache.h"
+#include "storage/record_store.h"
 
 namespace epochfs::server {
 namespace {
 
 constexpr int kMaxDamageCount = 100;
+constexpr uint64_t kFileStepBytes = 16 * kMiB;
 
 struct DamagedRecord : std::exception {};
 
 // Ends a check of the records where `reader` would restart the process.
-class ThrowingReader final : public storage::KeyValueReader {
+class ThrowingReader : public storage::KeyValueReader {
  public:
   explicit ThrowingReader(const storage::KeyValueReader& reader) : reader_(reader) {}
 
@@ -45,6 +50,22 @@ class ThrowingReader final : public storage::KeyValueReader {
 
  private:
   const storage::KeyValueReader& reader_;
+};
+
+struct MissingValue : std::exception {};
+
+// For a store that a snapshot is replacing, in which a page may refer to a value that is missing.
+class PartialStoreReader final : public ThrowingReader {
+ public:
+  using ThrowingReader::ThrowingReader;
+
+  [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override {
+    std::optional<std::string> value = ThrowingReader::get_value(key);
+    if (!value) {
+      throw MissingValue();
+    }
+    return value;
+  }
 };
 
 std::string describe_damage(const storage::KeyInterval& interval) {
@@ -73,6 +94,13 @@ void add_digest(const storage::KeyValueReader& snapshot, const std::stop_token& 
     }
     return !stop_token.stop_requested();
   };
+  // The following scan reports an interval that also has replicated keys.
+  if (const auto interval =
+          snapshot.scan_until_damage({}, storage::kFirstReplicatedKey,
+                                     [](std::string_view, std::string_view) { return true; });
+      interval && interval->end <= storage::kFirstReplicatedKey) {
+    report.add_damage(describe_damage(*interval));
+  }
   std::string next_key(storage::kFirstReplicatedKey);
   while (const auto interval =
              snapshot.scan_until_damage(next_key, storage::kKeyLimit, add_record)) {
@@ -86,6 +114,38 @@ void add_digest(const storage::KeyValueReader& snapshot, const std::stop_token& 
 }
 
 }  // namespace
+
+Result<std::optional<proto::CredentialRevocations>> read_stored_revocations(
+    const storage::KeyValueReader& store) {
+  const PartialStoreReader reader(store);
+  try {
+    return load_message_record<proto::CredentialRevocations>(
+        *storage::make_record_store(reader, kMiB), encode_record_key(RecordPrefix::kRevocations));
+  } catch (const MissingValue&) {
+    return std::nullopt;
+  } catch (const DamagedRecord&) {
+    return make_error(storage::kDamageErrorCode,
+                      "the replica's list of revoked credentials is damaged and not yet repaired");
+  }
+}
+
+std::vector<std::string> check_store_files(storage::KeyValueStore& store,
+                                           const std::stop_token& stop_token) {
+  std::vector<std::string> damage;
+  for (uint64_t number = UINT64_MAX; number != 0 && !stop_token.stop_requested();) {
+    const storage::FileScan scan = store.verify_files(number, kFileStepBytes);
+    for (const std::string& name : scan.damaged_names) {
+      if (damage.size() < kMaxDamageCount) {
+        damage.push_back(fmt::format("the file {}", name));
+      }
+    }
+    number = scan.next_number;
+  }
+  if (store.get_damage().has_unexplained_damage()) {
+    damage.emplace_back("an unknown part of its store, which waits for a replacement");
+  }
+  return damage;
+}
 
 proto::ReplicaCheckReply check_snapshot(const storage::KeyValueReader& snapshot, ShardId shard_id,
                                         bool includes_records, const std::stop_token& stop_token) {

@@ -17,6 +17,7 @@
 #include "raft/replica.h"
 #include "runtime/timer.h"
 #include "server/check/checked_store.h"
+#include "server/check/snapshot_check.h"
 #include "server/message_record.h"
 #include "server/node/cluster_id_filter.h"
 #include "server/node/leader_term.h"
@@ -73,10 +74,13 @@ Result<void> check_administrator(Runtime& runtime, const storage::KeyValueReader
   const auto contains_credential = [&](const std::optional<proto::CredentialRevocations>& list) {
     return list && std::ranges::count(list->credential_ids(), credential.credential_id()) != 0;
   };
-  const auto revocations = load_message_record<proto::CredentialRevocations>(
-      *storage::make_record_store(store, kMiB), encode_record_key(RecordPrefix::kRevocations));
-  if (!credential.may_act_as_root() || contains_credential(revocations) ||
-      contains_credential(runtime.list_revocations())) {
+  bool is_refused =
+      !credential.may_act_as_root() || contains_credential(runtime.list_revocations());
+  if (!is_refused) {
+    ASSIGN_OR_RETURN(const auto revocations, read_stored_revocations(store));
+    is_refused = contains_credential(revocations);
+  }
+  if (is_refused) {
     return make_error(std::errc::operation_not_permitted,
                       "credential name={:?} is revoked, or may not act as root", credential.name());
   }
@@ -356,11 +360,8 @@ class RoutingShardNode final : public ShardNode {
       requester.send_failure(
           {std::errc::operation_not_permitted, "a check needs a credential that may act as root"});
     } else if (message.has_replica_check_request()) {
-      if (const Result<void> result = check_administrator(runtime_, store_, credential); !result) {
-        requester.send_failure(result.error());
-      } else {
-        store_.handle_check_request(message.replica_check_request(), requester);
-      }
+      store_.handle_check_request(message.replica_check_request(), requester,
+                                  check_administrator(runtime_, store_, credential));
     } else if (term_ == nullptr || (message.has_open_session() && !term_->is_open())) {
       send_not_leader(options_, make_leader_hint(), requester);
     } else if (is_foreign_leader(options_, message.peer_request().hello())) {
