@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-An independent tester (a model) read it in the code of 0.4.0, and a developer (a model) then showed it.
+An independent tester (a model) read it in the code of 0.4.0, and another showed it.
 
 ## Symptom
 
@@ -25,5 +25,5 @@ plan, a repetition succeeds without a change. Skipping every directory that has 
 
 ## Tests
 
-`tests/reproducers/operator/power_loss_after_restore_loses_copy.py`; `test_restore_refuses_bad_input_and_changes_nothing`, which now starts the server
+`tests/reproducers/operator/power_loss_after_restore_loses_copy.py` and `power_loss_after_restore_loses_saved_files.py`; `test_restore_refuses_bad_input_and_changes_nothing`, which now starts the server
 before it expects the refusal.

@@ -1,0 +1,16 @@
+# Bug 3322: A hole punch of a write-only file gives `EACCES` on a restricted mount
+
+Status: open.
+
+Found by an independent tester (a model), in 0.4.0.
+
+## The tester's report
+
+- Script: `punch_of_write_only_file_gives_eacces.py`. Promises: A8, X1.
+- The credential may write the file, and the descriptor is a new `O_WRONLY` one. Some process of the mount still has an `O_RDWR` descriptor from before the read permission was removed.
+- Cause (read): `prepare_punch` (src/fuse/coherence/allocations.cpp) returns the error of `read_data`, which it calls only to preserve mapped pages.
+- Fix: skip that download if the credential may not read; no page can be filled then.
+
+## Tests
+
+`tests/reproducers/history/punch_of_write_only_file_gives_eacces.py`
