@@ -1,0 +1,71 @@
+# Checks of 0.4.1
+
+Independent testers (models) wrote these reports. They ran on one busy machine with Linux 7.3, unless another kernel is named.
+
+## The core and the operator's tools, at edc627d0
+
+Finds 1 to 12 are bugs 3300, 3301, 3304 to 3309, 3303 and 3310 to 3312.
+
+### What held
+
+Four workers checked each read against a model, through three mounts, with files of up to 12 MiB. Logs were small, so that replicas needed copies. `fsck` ran in a loop.
+
+| Faults | Size | Result |
+|---|---|---|
+| Kills, pauses, cuts, empty and old disks, membership changes; 1, 3 and 5 replicas; one run with snapshots | 5 runs, about 65,000 calls | No wrong answer, crash or defect. With 3 replicas a single fault delayed a call by at most 2 s. |
+| Upgrades and rollbacks between 0.3.0 and this release, with empty and old disks and membership changes | 1 run, 15,000 calls | The same |
+| Full disks and exhausted inodes on servers and edges, also across a restart | 1 run, 10,000 calls | The same, and no deletion failed |
+| XFS: power loss during drains and copies, and frozen disks | 1 run, 10,000 calls | The same |
+| `evict` and `export` of random epochs, against a local copy | About 55 sessions | Each exported file was right, and none was missing |
+
+### Leads without a run
+
+- `declare-lost` and `fsck` do not check which server answers at an address either (compare find 4).
+- With a host name on two machines, two processes with one `server_id` can both vote, for different peers. No schedule for two leaders was found.
+- `restore --replace` of a copy that was a `--test` leaves every site without edges, without a message.
+- Not tried: Btrfs, thin provisioning, disk quotas, slow syncs, and hundreds of simultaneous recoveries.
+
+## Clients, io_uring, 32-bit programs and Debian's kernels, at edc627d0
+
+Finds 1 to 8 are bugs 3302, 3313 to 3318 and 3327.
+
+### What held
+
+- Sequential data calls (x86-64, i386, io_uring, `io_submit`, `splice`, mappings, `open_requests=off`) against a model: about 80,000 on 7.3, 13,000 on 6.12 and 2,600 on 6.1, apart from the finds and leads. Namespace calls of three users against tmpfs: over 300,000 on 7.3, about 2,000 on each old kernel.
+- Concurrent appends of up to 2.5 MB through `O_APPEND` by each interface, beside truncations and signals; io_uring writes at queue depth 16; threads that mix mappings, `mlock`, `fork` and punches (7.3 and 6.1). `execve` beside recalls, and offsets near 2^63 (7.3).
+- I killed, paused and cut no nodes under load; only find 6 has a crash.
+
+### Leads
+
+- One `getcwd` gave `ENOENT` for an existing directory after completed renames, with no fault, under load. It did not repeat in 150 replays.
+- `RWF_APPEND` through `O_RDWR` gives `EINTR` just after another mount's *completed* truncation (13 times in the fuzzer). Bug 66 names only appends.
+- A sequential directory rename sometimes takes 2.0 s with no fault, which is `kWalkTimeout`.
+- A 32-bit `mkdirat` gave `ESTALE` without a race (2/2), perhaps find 8.
+- Read only: a `flock` that is held only through a registered io_uring file or a mapping escapes the scan for holders of lost locks (L8). Path calls of i386 on directories save synchronously (B1).
+- The project's scripts of name races were too slow for the guest, so those races are untested on 6.1.
+
+## A record against the promises, at edc627d0
+
+Finds 1 to 8 are bugs 3319 to 3326. The letters name promises of the manual: B the brief's, D durability, O order, F faults, S space, A access,
+L locks, C commands and X POSIX behavior.
+
+### The record
+
+About 1.4 million calls in 21 runs. Each was compared at once with ext4: result, errno, data, attributes, inode number and whether times changed. 1,379 faults and events: 405 kills of a mount, 182 pauses, 163 cuts, 126 server kills, 68 edge kills, 64 suspends, 90 remounts, and 281 fills or emptyings of the file system. Up to 8 sequential histories shared 3 to 5 mounts (plain, restricted, `subdir`, `open_requests=off`, `sync=always`), so faults also hit running calls. After 367 kills and 109 pauses, the state was a prefix with every save. No saved data was lost, and each `fsck` was clean. Bug 3025 occurred once.
+
+The checker is among the [unmerged changes](unmerged-changes.md). Its limits: no two calls race for one object, and it was not tested on falsified records. It excuses `ESTALE` for nameless files, `EACCES` through closed descriptors, and `ENOSPC` when full. Later runs ignored `FIONREAD`.
+
+| Result | Promises |
+|---|---|
+| Broken | A4, A7, A8, B9, B10, B11, D11, L1, O2, O8, O9, X1, X5 |
+| Checked and held, for these calls and faults | B8, B12; D1 to D3, D6, D10; O1, O3, O12 (ctime only), O13; S1, S2, S7, S9; F1, F13; X3 (times, inode numbers), X4 (`SEEK_DATA`), X13 to X15; L5; C7, C8 |
+| Checked in part | X8 (only `execve` beside a writer; 2 misses on plain mounts are not traced, and may be the documented `chmod +x` case); S8, S10, A11, A12; N1, N2, N4 (one probe each) |
+| Not checked | B4 to B7, B13; D12 to D15; O10, O14, O15; A3, A10, A15; S4 to S6, S11, S12; F5, F11, F15, F16, F18; X2, X6, X9, X11, X12; L2, L3, L6 to L11; N3; all that a record cannot show |
+
+### Leads without a script
+
+- After a remote `RENAME_EXCHANGE`, `getcwd` on a restricted mount returned `.epochfs-refresh-\nN`, with no expiry. It replays deterministically. The displaced directory's new path was closed to the credential, so it keeps the temporary name.
+- A load from a mapping failed once on a restricted mount where ext4 succeeded; probably find 6 as `SIGBUS`.
+- `fgetxattr` and `readlinkat` gave `EACCES` on restricted mounts for open descriptors that had a searchable path, after remote renames; probably beneath unlistable directories.
+- `rename` into a directory that another mount has removed gave `EINVAL` instead of `ENOENT`, and other calls there `EACCES` or `EPERM`.
+- Find 3 on Linux 6.1 and 6.12, with mounts beneath the source. Find 6 through bug 3034.
