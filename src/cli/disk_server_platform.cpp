@@ -10,6 +10,7 @@
 
 #include "config/stored_cluster_map.h"
 #include "model/cluster_map.h"
+#include "storage/damage_registry.h"
 #include "storage/disk_budget.h"
 #include "storage/file.h"
 #include "storage/file_pack_store.h"
@@ -120,11 +121,15 @@ Result<void> DiskServerPlatform::erase_storage(ShardId shard_id) {
   // The log's callbacks belong to the runtime.
   run_on_shard(shard_id, [&](Runtime&) { storages_.erase(shard_id); });
   const absl::Cleanup restart_collector = [this] { start_collector(); };
+  return move_to_erased(get_storage_path(shard_id), shard_id);
+}
+
+Result<void> DiskServerPlatform::move_to_erased(const std::filesystem::path& path,
+                                                ShardId shard_id) const {
   const std::filesystem::path erased_path = options_.data_directory / kErasedName;
   RETURN_IF_ERROR(storage::create_directories_durably(erased_path));
   return storage::rename_durably(
-      get_storage_path(shard_id),
-      erased_path / fmt::format("shard-{}-{}", shard_id, std::random_device()()));
+      path, erased_path / fmt::format("shard-{}-{}", shard_id, std::random_device()()));
 }
 
 net::ThreadedRuntime& DiskServerPlatform::get_runtime(ShardId shard_id) {
@@ -154,10 +159,11 @@ void DiskServerPlatform::collect_garbage(const std::stop_token& stop_token) {
   bool is_garbage_retained = false;
   for (const auto& [shard_id, directory] : storages_) {
     // No budget covers the files of a damaged replica, and its new copy may need their space.
-    // Only a shard that has its data has a leader, and only a leader causes a write to the store.
     if (disk.is_space_scarce() && replicated_shard_ids_.contains(shard_id) &&
-        directory->get_store().has_applied_batch()) {
-      std::ignore = remove_tree(get_storage_path(shard_id) / storage::kDamagedName, stop_token);
+        directory->has_retired_files() &&
+        directory->get_store().get_damage().are_retired_files_redundant()) {
+      // A single rename, so that files which the replica retires later are kept.
+      std::ignore = move_to_erased(get_storage_path(shard_id) / storage::kDamagedName, shard_id);
     }
     is_garbage_retained = is_garbage_retained || directory->get_store().is_garbage_retained();
     directory->get_store().collect_garbage({.temporary_bytes = disk.get_temporary_bytes(),

@@ -44,6 +44,8 @@ class DiskServerPlatform final : public server::ServerPlatform {
  private:
   net::ThreadedRuntime& get_runtime(ShardId shard_id);
   [[nodiscard]] std::filesystem::path get_storage_path(ShardId shard_id) const;
+  [[nodiscard]] Result<void> move_to_erased(const std::filesystem::path& path,
+                                            ShardId shard_id) const;
   void start_collector();
   void collect_garbage(const std::stop_token& stop_token);
 

@@ -33,6 +33,7 @@ void RepairSource::start_read(ServerId peer_id, const proto::RaftRepairRequest& 
   snapshots_[peer_id] = snapshot.reader;
   const auto reply = std::make_shared<proto::RaftRepairReply>();
   reply->set_request_id(request.request_id());
+  reply->set_has_old_repair(store_.get_damage().get_origin() == proto::STORE_ORIGIN_OLD_REPAIR);
   *reply->mutable_position() = encode_log_position(snapshot.position);
   store_.read_in_background(
       [reply, weak_reader = std::weak_ptr(snapshot.reader),

@@ -167,6 +167,7 @@ ReplicatedStore::Snapshot ReplicatedStore::create_snapshot() {
 
 void ReplicatedStore::begin_snapshot() {
   submitted_batches_.cancel_callbacks();
+  get_damage().set_retired_files_redundant(false);
   context_.set_applied_position(std::nullopt);
   writer_.add_write({.erases_all = true, .batch = add_store_record({}, std::nullopt)});
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probe.h"
 #include "storage/damage_registry.h"
@@ -16,6 +17,14 @@ constexpr uint64_t kErrorLogTicks = 10 * kHealthReportTicks;
 bool needs_replacement(const FollowerProgress& follower) {
   const std::optional<proto::StoreHealth>& health = follower.get_store_health();
   return health && health->needs_replacement();
+}
+
+// Whether all members are healthy, and no upgrade is about to restart one of them.
+bool is_group_stable(const Leadership& leadership) {
+  return leadership.get_healthy_member_ids().size() == leadership.get_followers().size() + 1 &&
+         std::ranges::all_of(leadership.get_followers(), [](const auto& element) {
+           return element.second.get_store_health().value_or(proto::StoreHealth()).has_origin();
+         });
 }
 
 }  // namespace
@@ -35,6 +44,7 @@ void StoreMaintenance::advance_tick() {
   scrubber_.advance_tick();
   repairer_.advance_tick();
   report_impairment();
+  check_retired_files();
   if (++tick_count_ % kHealthReportTicks != 0) {
     return;
   }
@@ -66,13 +76,37 @@ void StoreMaintenance::receive_message(const proto::RaftMessage& message) {
     source_.receive_request(message.sender_id(), message.repair_request());
   } else if (message.has_repair_reply()) {
     repairer_.receive_reply(message.repair_reply());
-  } else if (message.has_replacement_permit() && store_.get_damage().needs_replacement() &&
-             context_.has_usable_store() && core_.get_leader_id() == message.sender_id()) {
+  } else if (message.has_replacement_permit() && core_.get_leader_id() == message.sender_id()) {
+    receive_permit(message.sender_id(), message.replacement_permit());
+  }
+}
+
+void StoreMaintenance::receive_permit(ServerId leader_id,
+                                      const proto::RaftReplacementPermit& permit) {
+  const storage::DamageRegistry& damage = store_.get_damage();
+  const bool replaces_old_repair =
+      permit.replaces_old_repair() && damage.get_origin() == proto::STORE_ORIGIN_OLD_REPAIR;
+  if (context_.has_usable_store() && (damage.needs_replacement() || replaces_old_repair)) {
     PROBE("raft.store_replaced");
-    spdlog::warn("shard_id={} server_id={}: replacing the damaged store with that of server_id={}",
-                 context_.get_options().shard_id, context_.get_server_id(), message.sender_id());
+    spdlog::warn("shard_id={} server_id={}: replacing the {} with that of server_id={}",
+                 context_.get_options().shard_id, context_.get_server_id(),
+                 replaces_old_repair ? "store that release 0.4.0 has repaired" : "damaged store",
+                 leader_id);
     store_.begin_snapshot();
   }
+  has_permit_ = !context_.has_usable_store();
+}
+
+// An entry of the current term follows all committed ones.
+void StoreMaintenance::check_retired_files() {
+  storage::DamageRegistry& damage = store_.get_damage();
+  has_permit_ = has_permit_ && !context_.has_usable_store();
+  const bool is_complete = context_.has_usable_store() && !damage.has_damage() &&
+                           damage.get_origin() != proto::STORE_ORIGIN_OLD_REPAIR &&
+                           context_.get_log().get_hard_state().is_complete() &&
+                           context_.get_term() != 0 &&
+                           context_.get_applied_position().term == context_.get_term();
+  damage.set_retired_files_redundant(has_permit_ || is_complete);
 }
 
 proto::StoreHealth StoreMaintenance::get_health() const {
@@ -86,21 +120,30 @@ proto::StoreHealth StoreMaintenance::get_health() const {
   health.set_is_scrubbing(!progress.next_key().empty());
   health.set_scrubbed_bytes(progress.scrubbed_bytes());
   health.set_scrub_finish_time_ns(progress.finish_time_ns());
+  health.set_origin(damage.get_origin());
+  health.set_awaits_verification(context_.get_options().has_retired_files &&
+                                 !context_.has_usable_store() && !has_permit_);
   return health;
 }
 
 void StoreMaintenance::report_impairment() {
   const storage::DamageRegistry& damage = store_.get_damage();
   context_.set_store_impaired(damage.needs_replacement() || damage.lacks_required_key() ||
+                              damage.get_origin() == proto::STORE_ORIGIN_OLD_REPAIR ||
                               (damage.has_damage() && repairer_.is_waiting_for_peer()));
 }
 
 void StoreMaintenance::permit_replacement(const Leadership& leadership) {
   std::set<ServerId> follower_ids;
   bool is_copying = false;
+  const bool replaces_old_repair =
+      store_.get_damage().get_origin() == proto::STORE_ORIGIN_LOG && is_group_stable(leadership);
   for (const auto& [follower_id, follower] : leadership.get_followers()) {
     is_copying = is_copying || follower.get_minimum_snapshot_index().has_value();
-    if (follower.is_responsive() && needs_replacement(follower)) {
+    const proto::StoreHealth health = follower.get_store_health().value_or(proto::StoreHealth());
+    if (follower.is_responsive() &&
+        (health.needs_replacement() || health.awaits_verification() ||
+         (replaces_old_repair && health.origin() == proto::STORE_ORIGIN_OLD_REPAIR))) {
       follower_ids.insert(follower_id);
     }
   }
@@ -111,8 +154,20 @@ void StoreMaintenance::permit_replacement(const Leadership& leadership) {
   if (verified_follower_ids_.empty()) {
     verified_follower_ids_ = follower_ids;
     scrubber_.start_urgent_pass();
-  } else if (!is_copying) {
-    context_.add_message(*verified_follower_ids_.begin()).mutable_replacement_permit();
+    return;
+  }
+  for (const ServerId follower_id : verified_follower_ids_) {
+    // A follower that awaits a verification has no store to replace.
+    if (leadership.get_followers()
+            .at(follower_id)
+            .get_store_health()
+            .value_or(proto::StoreHealth())
+            .awaits_verification() ||
+        !std::exchange(is_copying, true)) {
+      context_.add_message(follower_id)
+          .mutable_replacement_permit()
+          ->set_replaces_old_repair(replaces_old_repair);
+    }
   }
 }
 

@@ -16,7 +16,8 @@ namespace epochfs::raft {
 //
 // A store whose damage no repair can remove is replaced by a snapshot. The follower keeps it until
 // the leader permits that. The leader does so for one follower at a time, and only after a scrub of
-// its own store that began after the follower's report and left no damage.
+// its own store that began after the follower's report and left no damage. A store that release
+// 0.4.0 has repaired is replaced in the same way, but only from one with STORE_ORIGIN_LOG.
 class StoreMaintenance {
  public:
   // `on_ready` must schedule a call of continue_work.
@@ -31,6 +32,8 @@ class StoreMaintenance {
 
  private:
   void report_impairment();
+  void receive_permit(ServerId leader_id, const proto::RaftReplacementPermit& permit);
+  void check_retired_files();
   void permit_replacement(const Leadership& leadership);
   void check_own_replacement(const Leadership& leadership);
 
@@ -41,7 +44,8 @@ class StoreMaintenance {
   StoreRepairer repairer_;
   RepairSource source_;
   uint64_t tick_count_ = 0;
-  // The followers that already needed a replacement when the latest urgent pass began.
+  bool has_permit_ = false;  // For the store that is now being replaced.
+  // The followers that already needed a permit when the latest urgent pass began.
   std::set<ServerId> verified_follower_ids_;
 };
 

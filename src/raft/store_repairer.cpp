@@ -63,6 +63,18 @@ void StoreRepairer::receive_reply(const proto::RaftRepairReply& reply) {
     skip_peer(/*may_have_copy=*/false);
     return;
   }
+  // Such a store may lack records, so it counts only once no other peer can have a copy.
+  if (reply.has_old_repair()) {
+    const ServerId peer_id = attempt_->peer_ids.back();
+    const bool is_repeated = !attempt_->deferred_ids.insert(peer_id).second;
+    if (!is_repeated) {
+      attempt_->peer_ids.insert(attempt_->peer_ids.begin(), peer_id);
+    }
+    if (!is_repeated || attempt_->has_skipped_peer) {
+      skip_peer(/*may_have_copy=*/false);
+      return;
+    }
+  }
   Copy& copy = attempt_->copy.emplace(Copy{interval.end, decode_log_position(reply.position())});
   for (const proto::KeyValueWrite& record : reply.records().writes()) {
     if (interval.contains_key(record.key())) {

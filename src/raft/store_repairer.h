@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -40,7 +41,8 @@ class StoreRepairer {
 
   struct Attempt {
     storage::KeyInterval interval;
-    std::vector<ServerId> peer_ids;  // Those that remain. The last one has been asked.
+    std::vector<ServerId> peer_ids;   // Those that remain. The last one has been asked.
+    std::set<ServerId> deferred_ids;  // Those that are asked again after all others.
     uint64_t request_id = 0;
     uint64_t tick_count = 0;  // Since the request.
     std::optional<Copy> copy;

@@ -154,6 +154,7 @@ void DamageRegistry::clear_damage() {
   has_unusable_file_ = false;
   has_unexplained_damage_ = false;
   needs_scrub_ = false;
+  origin_ = proto::STORE_ORIGIN_UNKNOWN;
   callbacks_.store_record(encode_record());
 }
 

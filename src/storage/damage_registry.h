@@ -93,6 +93,15 @@ class DamageRegistry {
   void set_needs_scrub(bool needs_scrub);
   [[nodiscard]] bool needs_scrub() const { return needs_scrub_; }
 
+  // Neither of these two is durable. clear_damage makes the origin unknown.
+  void set_origin(proto::StoreOrigin origin) { origin_ = origin; }
+  [[nodiscard]] proto::StoreOrigin get_origin() const { return origin_; }
+  // Whether a current store of the shard is known to hold all that the retired files may hold.
+  void set_retired_files_redundant(bool are_redundant) {
+    are_retired_files_redundant_ = are_redundant;
+  }
+  [[nodiscard]] bool are_retired_files_redundant() const { return are_retired_files_redundant_; }
+
   // For a caller that cannot continue without `key`, which is in a damaged interval. The next
   // process does not serve the shard until that key is repaired.
   [[noreturn]] void fail_read(std::string_view key);
@@ -110,6 +119,8 @@ class DamageRegistry {
   std::atomic<bool> has_unusable_file_;
   std::atomic<bool> has_damaged_file_;
   std::atomic<bool> needs_scrub_;
+  std::atomic<proto::StoreOrigin> origin_ = proto::STORE_ORIGIN_UNKNOWN;
+  std::atomic<bool> are_retired_files_redundant_ = false;
   mutable std::mutex mutex_;  // Serializes the changes, and guards the following members.
   std::vector<std::weak_ptr<KeyIntervalSet>> snapshot_intervals_;
   std::set<std::string> unrepairable_begins_;

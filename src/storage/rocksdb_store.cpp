@@ -26,6 +26,7 @@
 #include "storage/rocksdb_damage.h"
 #include "storage/rocksdb_database.h"
 #include "storage/rocksdb_reader.h"
+#include "storage/store_origin.h"
 #include "storage/store_repair.h"
 #include "storage/table_rebuild.h"
 
@@ -110,9 +111,6 @@ class RocksDbStore final : public DiskStore {
         set_position(write.has_value() ? std::optional(write.value()) : std::nullopt);
       }
     }
-    if (!batch.writes().empty() && batch.writes(0).key() >= kFirstReplicatedKey) {
-      has_applied_batch_ = true;
-    }
     garbage_collector_->record_writes(
         writes.GetDataSize(),
         std::ranges::count(batch.writes(), false, &proto::KeyValueWrite::has_value));
@@ -156,8 +154,6 @@ class RocksDbStore final : public DiskStore {
     return garbage_collector_->is_garbage_retained();
   }
 
-  [[nodiscard]] bool has_applied_batch() const override { return has_applied_batch_; }
-
   void flush_batches() override {
     const std::shared_lock lock(replacement_mutex_);
     const std::scoped_lock flush_lock(flush_mutex_);
@@ -180,8 +176,6 @@ class RocksDbStore final : public DiskStore {
   }
 
   void erase_all() override {
-    // Precedes retire_files, because the flag permits the deletion of retired files.
-    has_applied_batch_ = false;
     database_.acquire_handle()->DisableManualCompaction();
     const std::scoped_lock lock(replacement_mutex_);
     database_.close_database();
@@ -192,7 +186,8 @@ class RocksDbStore final : public DiskStore {
     });
     retry_on_full_disk([&] { return rename_durably(directory_, old_path); });
     retry_on_full_disk([&] { return rename_durably(new_path, directory_); });
-    if (damage_.has_damage() && options_.retire_files) {
+    if ((damage_.has_damage() || damage_.get_origin() == proto::STORE_ORIGIN_OLD_REPAIR) &&
+        options_.retire_files) {
       retry_on_full_disk([&] { return options_.retire_files(old_path); });
     }
     damage_.clear_damage();
@@ -221,6 +216,7 @@ class RocksDbStore final : public DiskStore {
     }
     ASSIGN_OR_RETURN(std::unique_ptr<rocksdb::DB> database, open_database(directory_, options));
     damaged_files_.inspect_recorded_files(*database);
+    damage_.set_origin(find_store_origin(*database));
     has_damaged_blobs_ = damage_.has_damage() || damaged_files_.has_masks();
     garbage_collector_ =
         std::make_unique<GarbageCollector>(*database, [this] { return may_move_blobs(); });
@@ -371,7 +367,6 @@ class RocksDbStore final : public DiskStore {
   std::atomic<uint64_t> uncollected_bytes_ = 0;
   std::atomic<uint64_t> unchecked_bytes_ = 0;
   std::atomic<bool> is_collecting_blobs_ = false;
-  std::atomic<bool> has_applied_batch_ = false;
   std::mutex flush_mutex_;     // Orders the writes of the flush record.
   std::mutex position_mutex_;  // Guards the following members.
   bool has_position_ = false;  // False while the value of kPositionKey is unknown.

@@ -17,7 +17,7 @@ struct RocksDbStoreOptions {
   uint64_t memory_bytes = 128 * kMiB;
   // Runs on any thread that damaged data keeps from continuing, before the process terminates.
   std::function<void()> on_damage = [] {};
-  // Moves the directory of a damaged database that erase_all has replaced. Null deletes it.
+  // Moves the directory of a possibly wrong database that erase_all replaces. Null deletes it.
   std::function<Result<void>(const std::filesystem::path&)> retire_files;
   std::function<void()> on_disk_full;  // See StorageDirectoryOptions.
   // Garbage is freed one whole blob file at a time.
@@ -46,8 +46,6 @@ class DiskStore : public KeyValueStore {
   virtual void collect_garbage(const CollectionLimits& limits) = 0;
   // Whether a snapshot keeps collect_garbage from freeing much space. Thread-safe.
   [[nodiscard]] virtual bool is_garbage_retained() const = 0;
-  // Whether a replicated key was written since the store was opened or erased. Thread-safe.
-  [[nodiscard]] virtual bool has_applied_batch() const = 0;
 };
 
 // The file that records the damage of the store in `directory`.

@@ -1,4 +1,5 @@
 #include "client/check/file_system_check.h"
+#include "client/check/replica_comparison.h"
 #include "client/client_fixture.h"
 #include "proto/message.pb.h"
 #include "server/participant/record_format.h"
@@ -140,6 +141,42 @@ TEST_F(CheckTest, FindsAReplicaThatDiffers) {
       },
       {2});
   EXPECT_THAT(run_check().defects, ElementsAre(HasSubstr("server_id=2 differs")));
+}
+
+TEST_F(CheckTest, BlamesNoIntactReplicaIfTheCheckedOneDiffers) {
+  damage_records(
+      [&](storage::RecordStore& records) {
+        records.put_record(server::encode_record_key(server::RecordPrefix::kBlock, {file_id_, 0}),
+                           make_content(64 * kKiB, 2));
+      },
+      {0});
+  EXPECT_THAT(run_check().defects, ElementsAre(HasSubstr("the replica on server_id=0 differs")));
+}
+
+TEST(ReplicaComparison, MajorityOfCopiesIsWrong) {
+  CheckReport report;
+  compare_replicas(0,
+                   {{0, "wrong", proto::STORE_ORIGIN_OLD_REPAIR},
+                    {1, "wrong", proto::STORE_ORIGIN_UNKNOWN},
+                    {2, "right", proto::STORE_ORIGIN_LOG}},
+                   report);
+  EXPECT_THAT(report.defects, ElementsAre(HasSubstr("the replica on server_id=0 differs"),
+                                          HasSubstr("the replica on server_id=1 differs")));
+}
+
+TEST(ReplicaComparison, UndecidableDifferenceBlamesNoReplica) {
+  for (const proto::StoreOrigin origin : {proto::STORE_ORIGIN_UNKNOWN, proto::STORE_ORIGIN_LOG}) {
+    CheckReport report;
+    compare_replicas(0, {{0, "a", origin}, {1, "b", origin}, {2, "a", proto::STORE_ORIGIN_UNKNOWN}},
+                     report);
+    EXPECT_THAT(report.defects, ElementsAre(HasSubstr("server_ids={[0, 2], [1]}")));
+  }
+}
+
+TEST(ReplicaComparison, OldRepairWithoutAPeerIsReported) {
+  CheckReport report;
+  compare_replicas(3, {{0, "a", proto::STORE_ORIGIN_OLD_REPAIR}}, report);
+  EXPECT_THAT(report.warnings, ElementsAre(HasSubstr("shard-3/current/store")));
 }
 
 TEST(RemoteLinks, ACycleAcrossShardsIsADefect) {

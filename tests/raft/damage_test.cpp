@@ -138,6 +138,61 @@ TEST_F(RaftDamage, DamagedLeaderCopiesItsStoreOnlyToAMemberWithoutOne) {
   EXPECT_FALSE(group.get_store(2).read_value(keys[1]));
 }
 
+TEST_F(RaftDamage, StoreWithAnOldRepairIsReplacedOnlyFromOneThatWasNeverCopied) {
+  const auto get_damage = [&](ServerId id) -> auto& { return group.get_store(id).get_damage(); };
+  get_damage(0).set_origin(proto::STORE_ORIGIN_OLD_REPAIR);
+  get_damage(1).set_origin(proto::STORE_ORIGIN_UNKNOWN);
+  get_damage(2).set_origin(proto::STORE_ORIGIN_UNKNOWN);
+  group.get_world().run_for(60s);
+  ASSERT_EQ(get_damage(0).get_origin(), proto::STORE_ORIGIN_OLD_REPAIR);
+  const ServerId leader_id = group.find_leader().value_or(0);
+  ASSERT_NE(leader_id, 0);
+
+  get_damage(leader_id).set_origin(proto::STORE_ORIGIN_LOG);
+  group.get_world().run_for(60s);
+  EXPECT_EQ(get_damage(0).get_origin(), proto::STORE_ORIGIN_UNKNOWN);
+  EXPECT_TRUE(group.wait_for_convergence());
+}
+
+TEST_F(RaftDamage, StoreWithAnOldRepairSuppliesKeysOnlyIfNoOtherCan) {
+  group.get_store(2).get_damage().set_origin(proto::STORE_ORIGIN_OLD_REPAIR);
+  group.get_store(0).get_damage().set_origin(proto::STORE_ORIGIN_UNKNOWN);
+  group.set_message_filter([](ServerId, proto::RaftMessage& message) {
+    return !message.has_repair_reply() || message.sender_id() != 0;
+  });
+  group.get_store(1).get_damage().add_interval({keys[0], keys[2]});
+  group.get_world().run_for(30s);
+  EXPECT_TRUE(group.get_store(1).has_damage());
+
+  group.set_message_filter({});
+  group.get_store(0).get_damage().add_interval({keys[0], keys[2]});
+  ASSERT_TRUE(wait_for_damaged_count(0));
+  EXPECT_TRUE(group.wait_for_convergence());
+}
+
+TEST_F(RaftDamage, RetiredFilesAreKeptWhileTheirKeysAreDamagedOnAllOtherMembers) {
+  group.crash_member(2);
+  damage_keys(0, 0);
+  damage_keys(1, 0);
+  group.replace_disk(2, {.has_retired_files = true});
+  group.start_member(2);
+  const auto are_redundant = [&] {
+    return group.get_store(2).get_damage().are_retired_files_redundant();
+  };
+  EXPECT_FALSE(group.get_world().run_until(are_redundant, 60s));
+}
+
+TEST_F(RaftDamage, RetiredFilesMayMakeRoomForACopyOnceTheLeaderHasVerifiedItsStore) {
+  group.crash_member(2);
+  group.replace_disk(2, {.has_retired_files = true});
+  group.set_message_filter([](ServerId, proto::RaftMessage& message) {
+    return message.snapshot_chunk().sequence() == 0;
+  });
+  group.start_member(2);
+  EXPECT_TRUE(group.get_world().run_until(
+      [&] { return group.get_store(2).get_damage().are_retired_files_redundant(); }, 60s));
+}
+
 TEST_F(RaftDamage, ScrubKeepsItsRate) {
   const auto get_health = [&] { return group.get_replica(1).get_store_health(); };
   ASSERT_TRUE(group.get_world().run_until([&] { return !get_health().is_scrubbing(); }));

@@ -76,19 +76,6 @@ TEST_F(RocksDbStoreTest, EraseAllRemovesEveryEarlierKey) {
   EXPECT_EQ(read_crash_image(), (RecordMap{{"later", "3"}}));
 }
 
-// A server that is short of space deletes the retired store once has_applied_batch is true.
-TEST_F(RocksDbStoreTest, EraseAllResetsHasAppliedBatchUntilAReplicatedKeyIsWritten) {
-  store->apply_batch(make_batch({{"earlier", "1"}}));
-  ASSERT_TRUE(store->has_applied_batch());
-
-  store->erase_all();
-  store->apply_batch(make_batch({{std::string(1, '\0'), "local"}}));
-  EXPECT_FALSE(store->has_applied_batch());
-
-  store->apply_batch(make_batch({{"later", "2"}}));
-  EXPECT_TRUE(store->has_applied_batch());
-}
-
 // One block of each flush stays, so no blob file can be freed without copying.
 TEST_F(RocksDbStoreTest, SpaceOfDeletedBlocksIsReclaimed) {
   constexpr uint64_t kBlocksPerFlush = 8;

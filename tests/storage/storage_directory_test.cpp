@@ -137,6 +137,27 @@ TEST_F(StorageDirectoryTest, ErasureKeepsTheFilesOfADamagedStore) {
   expect_empty_with_old_files_kept(".blob");
 }
 
+TEST_F(StorageDirectoryTest, OriginShowsAnOldRepairAndACopy) {
+  const auto get_origin = [&] {
+    return get_or_abort(open_directory())->get_store().get_damage().get_origin();
+  };
+  EXPECT_EQ(get_origin(), proto::STORE_ORIGIN_LOG);
+  ASSERT_TRUE(write_file_durably(path / "current/store/damaged-block-000008-0", "bytes"));
+  EXPECT_EQ(get_origin(), proto::STORE_ORIGIN_OLD_REPAIR);
+
+  get_or_abort(open_directory())->get_store().erase_all();
+  EXPECT_EQ(get_origin(), proto::STORE_ORIGIN_UNKNOWN);
+  expect_empty_with_old_files_kept(".blob");
+}
+
+TEST_F(StorageDirectoryTest, OriginOfABackupWithoutItsTimesIsUnknown) {
+  last_write_time(find_file("FORMAT"),
+                  std::filesystem::file_time_type::clock::now() + std::chrono::hours(1));
+
+  EXPECT_EQ(get_or_abort(open_directory())->get_store().get_damage().get_origin(),
+            proto::STORE_ORIGIN_UNKNOWN);
+}
+
 TEST_F(StorageDirectoryTest, DamageFoundByALogReadIsReportedAndOnlyLaterRecordsRemain) {
   int damage_count = 0;
   std::unique_ptr<StorageDirectory> directory = get_or_abort(

@@ -115,6 +115,7 @@ MemoryKeyValueStore::MemoryKeyValueStore(MemoryStoreDisk& disk, WorkMeter* meter
       reader_(std::make_unique<Reader>(*this, records_), damage_, damage_.get_intervals()) {
   disk_.flush_changes();
   *records_ = disk_.flushed_records_;
+  damage_.set_origin(disk_.origin_);
 }
 
 void MemoryKeyValueStore::apply_batch(const proto::WriteBatch& batch) {
@@ -150,6 +151,7 @@ void MemoryKeyValueStore::erase_all() {
   record_change({.erases_all = true});
   flush_batches();
   disk_.latent_damage_.clear();
+  disk_.origin_ = proto::STORE_ORIGIN_UNKNOWN;
   damage_.clear_damage();
 }
 

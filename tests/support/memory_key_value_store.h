@@ -46,6 +46,7 @@ class MemoryStoreDisk {
   std::vector<Change> unflushed_changes_;
   std::vector<LatentDamage> latent_damage_;
   proto::DamageRecord damage_record_;
+  proto::StoreOrigin origin_ = proto::STORE_ORIGIN_LOG;
 };
 
 // A KeyValueStore for one thread. `disk` and `meter` must outlive it.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "client/check/replica_comparison.h"
 #include "client/link/reply_error.h"
 #include "model/cluster_map.h"
 
@@ -131,6 +132,7 @@ void ShardCheck::receive_reply(Replica& replica, bool includes_records, proto::M
   } else {
     proto::ReplicaCheckReply& findings = *reply.mutable_replica_check_reply();
     replica.digest = findings.digest();
+    replica.origin = findings.origin();
     if (includes_records) {
       add_findings(std::move(findings));
     }
@@ -181,6 +183,11 @@ void ShardCheck::continue_check() {
   if (findings_ && received_link_count_ < findings_->link_count()) {
     findings_.reset();
   }
+  if (Replica* replica = find_better_replica()) {
+    findings_.reset();
+    send_request(*replica, true);
+    return;
+  }
   const auto substitute = std::ranges::find_if(
       replicas_, [](const Replica& replica) { return replica.digest && replica.error.empty(); });
   if (!findings_ && substitute != replicas_.end()) {
@@ -195,6 +202,17 @@ void ShardCheck::continue_check() {
     return;
   }
   timer_.start_once(Duration::zero(), on_done_);
+}
+
+ShardCheck::Replica* ShardCheck::find_better_replica() {
+  if (!findings_ || findings_->origin() == proto::STORE_ORIGIN_LOG) {
+    return nullptr;
+  }
+  const auto replica = std::ranges::find_if(replicas_, [this](const Replica& other) {
+    return other.origin == proto::STORE_ORIGIN_LOG && other.error.empty() && !other.is_damaged &&
+           other.digest != findings_->digest();
+  });
+  return replica == replicas_.end() ? nullptr : &*replica;
 }
 
 Result<void> ShardCheck::collect_findings(CheckReport& report,
@@ -213,10 +231,7 @@ Result<void> ShardCheck::collect_findings(CheckReport& report,
   for (const std::string& defect : findings_->defects()) {
     report.defects.push_back(fmt::format("shard_id={}: {}", shard_id, defect));
   }
-  const auto is_intact = [](const Replica& replica) {
-    return replica.digest && !replica.is_damaged;
-  };
-  const auto intact_replica = std::ranges::find_if(replicas_, is_intact);
+  std::vector<ReplicaDigest> digests;
   for (const Replica& replica : replicas_) {
     if (replica.is_damaged) {
       continue;
@@ -233,13 +248,9 @@ Result<void> ShardCheck::collect_findings(CheckReport& report,
                       replica.server_id));
     }
     ++report.compared_replica_count;
-    if (replica.digest !=
-        (findings_->damage().empty() ? findings_->digest() : intact_replica->digest)) {
-      report.defects.push_back(
-          fmt::format("shard_id={}: the replica on server_id={} differs from the checked one",
-                      shard_id, replica.server_id));
-    }
+    digests.push_back({replica.server_id, *replica.digest, replica.origin});
   }
+  compare_replicas(shard_id, digests, report);
   std::ranges::move(*findings_->mutable_links(), std::back_inserter(links));
   return {};
 }

@@ -41,6 +41,7 @@ class ShardCheck {
     ServerId server_id = 0;
     std::unique_ptr<ShardLink> link;  // Null once it has answered or failed.
     std::optional<std::string> digest;
+    proto::StoreOrigin origin = proto::STORE_ORIGIN_UNKNOWN;
     bool is_damaged = false;
     std::string error;
     int unreachable_count = 0;
@@ -55,6 +56,8 @@ class ShardCheck {
   void add_findings(proto::ReplicaCheckReply findings);
   void abandon_unreachable_servers();
   void continue_check();
+  // Returns a replica with STORE_ORIGIN_LOG whose records differ from the checked ones, or null.
+  [[nodiscard]] Replica* find_better_replica();
 
   Runtime& runtime_;
   proto::ClusterMap cluster_map_;

@@ -13,6 +13,7 @@
 #include "runtime/timer.h"
 #include "server/check/snapshot_check.h"
 #include "server/participant/record_format.h"
+#include "storage/damage_registry.h"
 
 namespace epochfs::server {
 namespace {
@@ -47,6 +48,7 @@ class CheckedStore::Check {
     if (!std::exchange(has_snapshot_, true)) {
       scan_->snapshot = std::move(snapshot.reader);
       erasure_count_ = snapshot.erasure_count;
+      origin_ = snapshot.origin;
       serve_requests();
     }
   }
@@ -103,8 +105,8 @@ class CheckedStore::Check {
     has_records_ = includes_records;
     timer_.cancel();
     store_.runtime_.run_in_background(
-        [scan = scan_, &store = store_.store_, shard_id = store_.shard_id_, includes_records,
-         token = stop_source_.get_token()] {
+        [scan = scan_, &store = store_.store_, origin = origin_, shard_id = store_.shard_id_,
+         includes_records, token = stop_source_.get_token()] {
           const std::scoped_lock lock(scan->mutex);
           if (!scan->snapshot) {
             return;
@@ -113,6 +115,7 @@ class CheckedStore::Check {
             scan->file_damage = check_store_files(store, token);
           }
           scan->report = check_snapshot(*scan->snapshot, shard_id, includes_records, token);
+          scan->report.set_origin(origin);
           scan->report.mutable_damage()->Add(scan->file_damage->begin(), scan->file_damage->end());
         },
         lifetime_.guard_callback([this] {
@@ -136,6 +139,7 @@ class CheckedStore::Check {
 
   CheckedStore& store_;
   uint64_t erasure_count_ = 0;  // Of the store, when the snapshot was taken.
+  proto::StoreOrigin origin_ = proto::STORE_ORIGIN_UNKNOWN;  // Likewise.
   Task on_expired_;
   std::shared_ptr<Scan> scan_ = std::make_shared<Scan>();
   std::stop_source stop_source_;
@@ -164,8 +168,9 @@ void CheckedStore::apply_batch(const proto::WriteBatch& batch) {
   store_.apply_batch(batch);
   if (!batch.writes().empty() && batch.writes(0).key() == kMarkerKey) {
     const std::scoped_lock lock(mutex_);
-    new_snapshots_.emplace(require_well_formed(decode_record_field(batch.writes(0).value(), 0)),
-                           Snapshot{store_.create_snapshot(), erasure_count_});
+    new_snapshots_.emplace(
+        require_well_formed(decode_record_field(batch.writes(0).value(), 0)),
+        Snapshot{store_.create_snapshot(), erasure_count_, store_.get_damage().get_origin()});
   }
 }
 

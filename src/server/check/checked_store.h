@@ -55,6 +55,7 @@ class CheckedStore final : public storage::KeyValueStore {
   struct Snapshot {
     std::shared_ptr<const storage::KeyValueReader> reader;
     uint64_t erasure_count = 0;
+    proto::StoreOrigin origin = proto::STORE_ORIGIN_UNKNOWN;
   };
 
   [[nodiscard]] const storage::KeyValueReader& get_reader() const override { return store_; }

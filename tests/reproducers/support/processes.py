@@ -11,6 +11,7 @@ from pathlib import Path
 import harness
 
 EPOCHFS = str(harness.EPOCHFS)
+RELEASED_BINARY_0_4_0 = str(harness.REPOSITORY / "build-releases/0.4.0/epochfs")
 RELEASED_BINARY = str(harness.REPOSITORY / "build-releases/0.3.0/epochfs")
 
 
