@@ -166,6 +166,8 @@ class Operation {
   // instant during the operation, which can precede the state that the other calls see. Likewise,
   // list_entries may then visit a snapshot from after the listing's call for the first position.
   virtual void set_status_lease_optional(bool /*is_optional*/) {}
+  // Makes a mutation in this attempt pending until it is saved.
+  virtual void require_save() {}
   // Whether the latest list_entries has visited a snapshot, which must not be cached.
   [[nodiscard]] virtual bool has_listed_snapshot() const { return false; }
   // In this attempt, a removal or rename calls `check` for each of its entries once nothing else

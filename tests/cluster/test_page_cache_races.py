@@ -50,14 +50,15 @@ def wait_for_request(thread_id):
     wait_until(lambda: is_waiting_for_request(thread_id))
 
 
-def submit_transfer(opcode, descriptor, buffer, offset, flags=0):
+def submit_transfer(opcode, descriptor, buffer, offset, flags=0, entry_count=1):
     context = ctypes.c_ulong()
     assert LIBC.syscall(SYS_IO_SETUP, 1, ctypes.byref(context)) == 0
     request, event = ctypes.create_string_buffer(64), ctypes.create_string_buffer(32)
     fields = (opcode, 0, descriptor, ctypes.addressof(buffer), len(buffer), offset)
     struct.pack_into("QIIHhIQQq", request, 0, 0, 0, flags, *fields)
     count = ctypes.c_long(1)
-    assert LIBC.syscall(SYS_IO_SUBMIT, context, count, ctypes.byref(ctypes.pointer(request))) == 1
+    requests = (ctypes.c_void_p * entry_count)(ctypes.addressof(request))
+    assert LIBC.syscall(SYS_IO_SUBMIT, context, ctypes.c_long(entry_count), requests) == 1
     assert LIBC.syscall(SYS_IO_GETEVENTS, context, count, count, event, None) == 1
     LIBC.syscall(SYS_IO_DESTROY, context)
     if (result := struct.unpack_from("QQq", event)[2]) < 0:
@@ -65,9 +66,9 @@ def submit_transfer(opcode, descriptor, buffer, offset, flags=0):
     assert result == len(buffer)
 
 
-def submit_write(file, data, offset, flags):
+def submit_write(file, data, offset, flags, entry_count=1):
     buffer = ctypes.create_string_buffer(data, len(data))
-    submit_transfer(IOCB_CMD_PWRITE, file.fileno(), buffer, offset, flags)
+    submit_transfer(IOCB_CMD_PWRITE, file.fileno(), buffer, offset, flags, entry_count)
 
 
 def run_at_outdated_size(directory, remote_directory, function, flags=os.O_WRONLY):
@@ -102,12 +103,22 @@ def test_asynchronous_write_at_an_outdated_size_follows_its_flag(directories, fl
 
 
 @needs_x86_64
+def test_large_asynchronous_append_succeeds_at_an_outdated_size(directories):
+    record = b"A" * (9 << 20)
+
+    def append_once(file):
+        submit_write(file, record, 0, os.RWF_APPEND)
+
+    assert run_at_outdated_size(*directories, append_once).removesuffix(record) == b"..--"
+
+
+@needs_x86_64
 def test_asynchronous_append_with_an_unknown_flag_fails_once(directories):
-    record = b"A" * (9 << 20)  # The daemon compares no buffer of this size.
+    record = b"A" * (9 << 20)
 
     def append_twice(file):
-        with expect_errno(errno.ESTALE):
-            submit_write(file, record, 0, os.RWF_APPEND)
+        with expect_errno(errno.ESTALE):  # The second entry of this call is unreadable.
+            submit_write(file, record, 0, os.RWF_APPEND, entry_count=2)
         submit_write(file, record, 0, os.RWF_APPEND)
 
     assert run_at_outdated_size(*directories, append_twice).removesuffix(record) == b"..--"

@@ -1,5 +1,6 @@
 #include "fuse/process/thread_status.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 #include <sys/syscall.h>
@@ -73,6 +74,19 @@ TEST(AttributeCalls, OnlyAKnownCallWithAPathCountsAsOne) {
   EXPECT_EQ(parse_call(SYS_fchmod, "0x3 0x180 0x0 0x0 0x0"), CallTarget::kDescriptor);
   EXPECT_EQ(parse_call_target(""), CallTarget::kDescriptor);
   EXPECT_EQ(parse_call_target("running"), CallTarget::kPending);
+}
+
+TEST(AttributeCalls, AnUnknownCallMayUseAPathDescriptor) {
+  const auto is_excluded = [](int number, int flags) {
+    return excludes_path_descriptor(
+        fmt::format("{} 0x3 0x55550000 0x4 0x0 {:#x} 0x0 0x7ffc0000 0x7f000000", number, flags));
+  };
+  EXPECT_TRUE(is_excluded(SYS_fchmod, 0));
+  EXPECT_TRUE(is_excluded(SYS_linkat, 0));
+  EXPECT_FALSE(is_excluded(SYS_linkat, AT_EMPTY_PATH));
+  EXPECT_FALSE(is_excluded(463, 0));  // setxattrat.
+  EXPECT_FALSE(excludes_path_descriptor("426 0x0 0x0 0x0 0x0 0x0 0x0 0x0 0x0"));
+  EXPECT_FALSE(excludes_path_descriptor(""));
 }
 
 }  // namespace

@@ -73,8 +73,9 @@ MountOptions draw_mount_options(uint64_t seed, SeededRandom& random) {
 
 class MountSimulation {
  public:
-  MountSimulation(uint64_t seed, bool uses_ring)
+  MountSimulation(uint64_t seed, bool uses_ring, bool has_foreign_callers)
       : seed_(seed),
+        has_foreign_callers_(has_foreign_callers),
         random_(~seed),
         cluster_(draw_cluster_options(seed, random_)),
         workload_(draw_workload_options(random_)),
@@ -174,6 +175,10 @@ class MountSimulation {
         Thread& thread = start_thread(mount, fmt::format("program{}", count),
                                       [&, options] { run_program(mount, state_, options); });
         skip_removed_option(seed_, random_);
+        if (has_foreign_callers_) {
+          thread.interface = draw_one_of(
+              random_, {CallInterface::kNative, CallInterface::k32Bit, CallInterface::kIoUring});
+        }
         program_ids_.push_back(thread.id);
       }
     }
@@ -324,6 +329,7 @@ class MountSimulation {
   }
 
   uint64_t seed_;
+  bool has_foreign_callers_;
   SeededRandom random_;
   SimulatedCluster cluster_;
   WorkloadOptions workload_;
@@ -340,7 +346,9 @@ class MountSimulation {
 }  // namespace
 
 Result<uint64_t> run_mount_simulation(uint64_t seed) {
-  return MountSimulation(seed % kRingSeedOffset, seed >= kRingSeedOffset).run_phases();
+  return MountSimulation(seed % kRingSeedOffset, seed % kForeignCallerSeedOffset >= kRingSeedOffset,
+                         seed >= kForeignCallerSeedOffset)
+      .run_phases();
 }
 
 }  // namespace epochfs::kernel_model

@@ -24,6 +24,8 @@ inline constexpr uint64_t kFirstResizeSeed = 6'000'000'000;
 inline constexpr uint64_t kFirstHotLinkSeed = 20'000'000'000;
 // Added to any of these seeds, it makes all mounts use FUSE over io_uring.
 inline constexpr uint64_t kRingSeedOffset = 1'000'000'000'000;
+// Added to any of those, it makes two of three programs 32-bit ones or workers of io_uring.
+inline constexpr uint64_t kForeignCallerSeedOffset = 2 * kRingSeedOffset;
 
 // Runs random programs and faults on two or three mounts of a simulated cluster, and checks every
 // result. Returns a hash of all events, which depends only on `seed`, or the first violation.

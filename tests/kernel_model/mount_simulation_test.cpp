@@ -113,6 +113,16 @@ TEST_P(MountSimulation, GivesOnlyRightAnswersOverIoUring) {
   }
 }
 
+TEST_P(MountSimulation, GivesOnlyRightAnswersToForeignCallers) {
+  for (const uint64_t first_seed : {uint64_t{0}, kFirstResizeSeed}) {
+    for (uint64_t index = 0; index < kSeedsPerGroup / 10; ++index) {
+      const uint64_t seed = kForeignCallerSeedOffset + first_seed + GetParam() + index;
+      const Result<uint64_t> result = run_mount_simulation(seed);
+      EXPECT_TRUE(result) << "seed=" << seed << ": " << result.error().message;
+    }
+  }
+}
+
 TEST(MountSimulationRegression, GivesOnlyRightAnswers) {
   spdlog::set_level(spdlog::level::critical);
   for (const uint64_t seed : kRecordedSeeds) {

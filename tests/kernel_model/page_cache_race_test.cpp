@@ -192,6 +192,8 @@ class PageCacheRace : public testing::TestWithParam<int> {
     mount_.set_paused(true);
   }
 
+  void check_load_beside_truncations(CallInterface interface);
+
   // Reads while the truncating thread has received its reply and has not applied it.
   void check_read_during_truncation() {
     start_thread(0ms, [&](Thread& thread) {
@@ -331,7 +333,12 @@ TEST_P(PageCacheRace, APreemptedExtensionZeroesNoDataOfAnotherMount) {
   extend_on_other_mount();
   start_thread(0ms, [&](Thread& thread) {
     thread.scheduling_delay = kSchedulingDelay;
-    ASSERT_OK(truncate_file(file_, 3));
+    // The call is unknown, so it is refused once if it could be an append at the outdated size.
+    if (const Result<void> result = truncate_file(file_, 3); !result) {
+      ASSERT_THAT(result, FailsWith(std::errc::interrupted));
+      get_scheduler().sleep_for(1ms);
+      ASSERT_OK(truncate_file(file_, 3));
+    }
   });
   start_thread(1ms, [&](Thread&) { store_byte(0, 'c'); });
   join_threads();
@@ -559,7 +566,25 @@ TEST_P(PageCacheRace, AFillThatHasFollowedAMisplacedAppendDoesNotShowTheNextOne)
     get_scheduler().wait_until("copy", [&] { return inode.pages.contains(2); });
     appender->scheduling_delay = {};
     thread.scheduling_delay = kSchedulingDelay / 8;
+    thread.system_call = fmt::format("{} 0 0 0 0 0", SYS_read);
     EXPECT_THAT(read_page(file_.handle, 3).value()->data[1], testing::AnyOf('\0', 'c'));
+  });
+  join_threads();
+}
+
+// Another process's close takes the kernel's error.
+TEST_P(PageCacheRace, EachSaveOfAMappableDescriptorReportsLostStores) {
+  start_thread(0ms, [&](Thread&) { store_byte(0, 'b'); });
+  join_threads();
+  mount_.set_paused(true);
+  cluster_.run_for(2 * get_session_timeout(cluster_.get_options().lease_duration));
+  mount_.set_paused(false);
+  cluster_.run_for(5s);
+  start_thread(0ms, [&](Thread&) {
+    EXPECT_THAT(take_write_back_error(file_.get_inode()), FailsWith(std::errc::io_error));
+    EXPECT_THAT(flush_file(file_), FailsWith(std::errc::io_error));
+    EXPECT_THAT(sync_file(file_), FailsWith(std::errc::io_error));
+    EXPECT_THAT(flush_file(file_), FailsWith(std::errc::io_error));
   });
   join_threads();
 }
@@ -921,10 +946,11 @@ TEST_P(PageCacheRace, ATruncationInTheNextSessionDoesNotHideALostStore) {
 }
 
 // Each truncation sleeps on a fill that the drain has postponed, and so restarts the drain.
-TEST_P(PageCacheRace, ALoadSucceedsBesideASeriesOfTruncationsDuringARecall) {
+void PageCacheRace::check_load_beside_truncations(CallInterface interface) {
   fill_first_page();
   bool is_finished = false;
   start_thread(0ms, [&](Thread& thread) {
+    thread.interface = interface;
     thread.system_call = fmt::format("{} 0 0 0 0 0", SYS_ftruncate);
     for (uint64_t index = 0; !is_finished; ++index) {
       ASSERT_OK(truncate_file(file_, 100 + (index % 2)));
@@ -944,6 +970,14 @@ TEST_P(PageCacheRace, ALoadSucceedsBesideASeriesOfTruncationsDuringARecall) {
   is_finished = true;
   join_threads();
   EXPECT_EQ(get_probe_counter("fuse.drain_restart_refused"), refusal_count);
+}
+
+TEST_P(PageCacheRace, ALoadSucceedsBesideASeriesOfTruncationsDuringARecall) {
+  check_load_beside_truncations(CallInterface::kNative);
+}
+
+TEST_P(PageCacheRace, ALoadSucceedsBesideASeriesOfIoUringTruncationsDuringARecall) {
+  check_load_beside_truncations(CallInterface::kIoUring);
 }
 
 TEST_P(PageCacheRace, ATruncationOfCleanPagesSucceedsInTheNextSession) {

@@ -293,7 +293,7 @@ std::optional<Descriptor> RecordingProcess::open_descriptor(const std::string& p
 
 void RecordingProcess::close_descriptor(Descriptor descriptor) {
   Call call = start_call(SYS_close, "close", descriptor);
-  call.kind = descriptor.has_unsaved_writes ? Call::Kind::kSave : call.kind;
+  call.kind = descriptor.has_changed_file ? Call::Kind::kSave : call.kind;
   finish_call(std::move(call), flush_file(descriptor.file), {}, &descriptor);
   unmap_file(descriptor.file);
 }
@@ -301,7 +301,6 @@ void RecordingProcess::close_descriptor(Descriptor descriptor) {
 bool RecordingProcess::sync_descriptor(Descriptor& descriptor) {
   Call call = start_call(SYS_fsync, "fsync", descriptor);
   call.kind = Call::Kind::kSave;
-  descriptor.has_unsaved_writes = false;
   return finish_call(std::move(call), sync_file(descriptor.file), {}, &descriptor);
 }
 
@@ -328,7 +327,7 @@ bool RecordingProcess::truncate_descriptor(Descriptor& descriptor, uint64_t cell
       start_call(SYS_ftruncate, fmt::format("truncate to {} cells", cell_count), descriptor);
   record_truncation(call, cell_count);
   Result<void> result = truncate_file(descriptor.file, cell_count * kCellBytes);
-  descriptor.has_unsaved_writes |= result.has_value();
+  descriptor.has_changed_file |= result.has_value();
   return finish_call(std::move(call), result, {}, &descriptor);
 }
 
@@ -374,10 +373,19 @@ bool RecordingProcess::write_cells(Descriptor& descriptor, const CellRange& rang
     call.writes.push_back({{Kind::kExistence, call.inode_id, index}, 1});
   }
   const uint64_t no_space_count = get_probe_counter("client.no_space");
-  Result<void> result = write_file(descriptor.file, range.first_index * kCellBytes, data);
+  uint64_t written_bytes = 0;
+  Result<void> result =
+      write_file(descriptor.file, range.first_index * kCellBytes, data, written_bytes);
   call.may_be_split =
       get_probe_counter("client.no_space") != no_space_count || mount_.has_failed_since(call.start);
-  descriptor.has_unsaved_writes |= result.has_value();
+  descriptor.has_changed_file |= result.has_value();
+  // These errors refuse a write that may append, before it has any effect.
+  if (const Thread& thread = machine_.scheduler.get_current_thread();
+      thread.interface == CallInterface::kIoUring && thread.signal != Signal::kFatal &&
+      !is_append && written_bytes == 0 && mount_.is_running() &&
+      (get_error(result) == EINTR || !mount_.has_failed_since(call.start))) {
+    return finish_call(std::move(call), result, {EINTR, ESTALE}, &descriptor);
+  }
   return finish_call(std::move(call), result, {}, &descriptor);
 }
 

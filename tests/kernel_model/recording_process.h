@@ -28,7 +28,7 @@ struct Descriptor {
   std::string path;
   int flags = 0;
   Instant open_instant = 0;
-  bool has_unsaved_writes = false;
+  bool has_changed_file = false;
 };
 
 // A range of cells.

@@ -74,6 +74,7 @@ class WaitingTruncation : public testing::TestWithParam<int> {
   }
 
   void expect_no_stale_page_after_expiry(int call_number);
+  void check_success_after_outage(CallInterface interface);
 
   void run_past_session_timeout() {
     cluster_.run_for(2 * get_session_timeout(cluster_.get_options().lease_duration));
@@ -113,13 +114,24 @@ TEST_P(WaitingTruncation, KeepsNoStalePageIfItsCallIsUnknown) {
   expect_no_stale_page_after_expiry(SYS_io_uring_enter);
 }
 
-// The mount receives no message, as above. But no shard has a leader, so the session survives.
+TEST_P(WaitingTruncation, SucceedsThroughIoUringAfterAnOutageOfAllServers) {
+  check_success_after_outage(CallInterface::kIoUring);
+}
+
 TEST_P(WaitingTruncation, SucceedsAfterAnOutageOfAllServers) {
+  check_success_after_outage(CallInterface::kNative);
+}
+
+// The mount receives no message, as above. But no shard has a leader, so the session survives.
+void WaitingTruncation::check_success_after_outage(CallInterface interface) {
   cluster_.isolate_host(mount_.get_client().get_address());
   for (ServerId server_id = 0; server_id < cluster_.get_options().server_count; ++server_id) {
     cluster_.isolate_host(cluster_.get_server(server_id).get_address());
   }
-  start_thread([&] { ASSERT_OK(truncate_in_uncached_block()); });
+  start_thread([&] {
+    mount_.get_machine().scheduler.get_current_thread().interface = interface;
+    ASSERT_OK(truncate_in_uncached_block());
+  });
   run_past_session_timeout();
   EXPECT_EQ(thread_count_, 1);
   cluster_.heal_all_cuts();

@@ -184,7 +184,7 @@ void LeaseCheck::record_new_size(const Inode& file, uint64_t size_bytes) {
 }
 
 void LeaseCheck::record_owner_or_path_change(const Inode& inode) {
-  changes_watched_access_ |= session_.acquirer.get_watches().has_watchers(inode.inode_id);
+  is_save_required_ |= session_.acquirer.get_watches().has_watchers(inode.inode_id);
 }
 
 void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& name, bool is_adding) {

@@ -41,6 +41,7 @@ class LeaseCheck {
   // For a change to the owner of `inode`, or to its name if it is a directory. The mutation waits
   // for its save if another session watches `inode`, so that an expiry can repeat it.
   void record_owner_or_path_change(const Inode& inode);
+  void require_save() { is_save_required_ = true; }
 
   // For a change to one name. It pins the directory and its ancestors.
   void require_entry_change(InodeId directory_id, const EntryName& name, bool is_adding);
@@ -57,7 +58,7 @@ class LeaseCheck {
   // Whether the call waits at least until the mutation is saved. A cut can discard a write-back
   // that is not edge-backed, together with all later mutations, so none of those may have returned.
   [[nodiscard]] bool must_wait_for_save() const {
-    return must_wait_for_commit() || changes_watched_access_ ||
+    return must_wait_for_commit() || is_save_required_ ||
            (!skips_commit_wait_ && (session_.context.options.saves_each_mutation ||
                                     session_.pipeline.has_unbacked_mutations()));
   }
@@ -94,7 +95,7 @@ class LeaseCheck {
   bool is_edge_backed_ = true;
   bool changes_shared_object_ = false;  // No further lease then needs edge backing.
   bool changes_hot_object_ = false;
-  bool changes_watched_access_ = false;
+  bool is_save_required_ = false;
 };
 
 }  // namespace epochfs::client

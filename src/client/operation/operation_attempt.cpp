@@ -392,9 +392,11 @@ Result<void> OperationAttempt::flush_mutations() {
   return gate_.check_nothing_discarded();
 }
 
-Mutation OperationAttempt::begin_mutation(const LeaseCheck& check,
-                                          std::span<const ShardCost> costs) {
+Mutation OperationAttempt::begin_mutation(LeaseCheck check, std::span<const ShardCost> costs) {
   has_mutated_ = true;
+  if (is_save_required_) {
+    check.require_save();
+  }
   if (check.must_wait_for_save()) {
     state_.replay =
         std::make_unique<MutationReplay>(session_->cache, state_.lease_needs.needs, has_waited_);

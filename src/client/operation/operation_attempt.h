@@ -56,6 +56,7 @@ class OperationAttempt final : public Operation {
   void set_status_lease_optional(bool is_optional) override {
     is_status_lease_optional_ = is_optional;
   }
+  void require_save() override { is_save_required_ = true; }
   [[nodiscard]] bool has_listed_snapshot() const override { return has_listed_snapshot_; }
   void set_entry_check(const EntryCheck& check) override { entry_check_ = check; }
   Result<InodeView> get_attributes(InodeId inode_id) override;
@@ -130,7 +131,7 @@ class OperationAttempt final : public Operation {
 
   // These bracket the changes of a call. Each finish_mutation returns its argument, or waits for
   // the commit of a pending mutation.
-  Mutation begin_mutation(const LeaseCheck& check, std::span<const ShardCost> costs = {});
+  Mutation begin_mutation(LeaseCheck check, std::span<const ShardCost> costs = {});
   Result<void> finish_mutation(Mutation& mutation);
   Result<InodeView> finish_mutation(Mutation& mutation, const Inode& inode,
                                     bool is_creation = false);
@@ -173,6 +174,7 @@ class OperationAttempt final : public Operation {
   bool is_waiting_ = false;
   bool has_mutated_ = false;
   bool is_status_lease_optional_ = false;
+  bool is_save_required_ = false;
   bool has_listed_snapshot_ = false;
 };
 

@@ -12,12 +12,14 @@
 
 #include <algorithm>
 #include <array>
+#include <memory>
 #include <utility>
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
 #include "fuse/process/call_registers.h"
 #include "fuse/process/thread_status.h"
+#include "fuse/process/write_calls.h"
 
 namespace epochfs::fuse {
 
@@ -76,19 +78,31 @@ bool WriteCoherence::is_ready_for_write(client::Operation& operation, InodeId in
 }
 
 Result<void> WriteCoherence::classify_announcement(Request& request, InodeId inode_id) {
-  if (!request.data_change) {
-    ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
-    record_announcing_call(request, inode_id, call);
+  if (request.data_change) {
+    return {};
   }
-  return {};
+  ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
+  record_announcing_call(request, inode_id, call);
+  if (parse_call_registers(call.registers).value_or(CallRegisters{}).number != SYS_io_submit) {
+    return {};
+  }
+  const auto is_append = std::make_shared<std::optional<bool>>();
+  kernel_.run_inspection(
+      [=] { *is_append = is_submitted_append(call.thread_id, inode_id, std::nullopt); },
+      [&request, is_append, resume = requests_.make_resume_task(request)] {
+        if (*is_append == false) {
+          request.data_change = DataChange::kAtOffset;
+        }
+        resume();
+      });
+  return tl::unexpected(Error{kPostponed});
 }
 
 void WriteCoherence::record_announcing_call(Request& request, InodeId inode_id,
                                             const SystemCall& call) {
-  request.data_change = call.data_change;
-  // Only a write sends this request from io_submit, although it is unknown whether it appends.
-  if (call.data_change == DataChange::kAtOffset || call.data_change == DataChange::kAppend ||
-      parse_call_registers(call.registers).value_or(CallRegisters{}).number == SYS_io_submit) {
+  request.data_change = request.data_change.value_or(call.data_change);
+  request.is_short_write = call.write_bytes != 0 && call.write_bytes < options_.page_bytes;
+  if (call.is_write) {
     resizes_.record_lock_holder(request, inode_id);
   } else if (call.data_change == DataChange::kUnknown) {
     request.file_id = inode_id;
@@ -151,7 +165,13 @@ Result<bool> WriteCoherence::prepare_announced_write(Request& request, client::O
   if (request.holds_inode_lock) {
     state.raise_sequence = 0;
   }
-  if (request.may_be_misplaced && is_append && may_have_readers) {
+  // exclude_readers stops only the reads that begin with a GETATTR. A page that the call fills
+  // completely is valid before its WRITE, so another handle could also store to it without a fill.
+  const bool may_expose_copy =
+      request.needs_current_offset ||
+      state.ungated_thread_id.value_or(request.thread_id) != request.thread_id ||
+      (may_have_readers && !request.is_short_write && inode.mappable_count > 1);
+  if (request.may_be_misplaced && may_expose_copy) {
     PROBE("fuse.append_refused");
     refuse_announced_write(request, inode_id, std::errc::interrupted);
     return false;
@@ -175,6 +195,34 @@ void WriteCoherence::record_reader(const Request& request, InodeId inode_id) {
     }
     thread_ids.insert(request.thread_id);
   }
+}
+
+// The thread of a read-ahead sleeps only once it needs a page, and may be in another call by then.
+Result<void> WriteCoherence::classify_fill(Request& fill) {
+  constexpr uint8_t kMaxInspectionCount = 250;
+  constexpr size_t kMaxThreadCount = 256;
+  const KernelInode* inode = inodes_.find_inode(fill.file_id);
+  if (inode == nullptr || inode->mappable_count == 0) {
+    return {};
+  }
+  AppendState& state = append_states_[fill.file_id];
+  if (state.ungated_thread_id == 0 || state.ungated_thread_id == fill.thread_id ||
+      state.gated_thread_ids.contains(fill.thread_id)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const SystemCall call, requests_.inspect_thread(fill, fill.thread_id));
+  if (call.kind == SystemCallKind::kRunning && ++fill.inspection_count < kMaxInspectionCount) {
+    return requests_.poll_request(fill);
+  }
+  if (!call.is_read || !call.has_buffer || call.source_id.value_or(fill.file_id) != fill.file_id) {
+    state.ungated_thread_id = state.ungated_thread_id ? 0 : fill.thread_id;
+    return {};
+  }
+  if (state.gated_thread_ids.size() == kMaxThreadCount) {
+    state.gated_thread_ids.erase(state.gated_thread_ids.begin());
+  }
+  state.gated_thread_ids.insert(fill.thread_id);
+  return {};
 }
 
 // The call may copy its data over that of another client, below the kernel's size. New reads wait
@@ -215,7 +263,6 @@ Result<void> WriteCoherence::exclude_readers(Request& request, InodeId inode_id)
 void WriteCoherence::require_current_offset(Request& request, InodeId inode_id) {
   resizes_.end_announced_write(inode_id);
   resizes_.record_lock_holder(request, inode_id);
-  request.data_change = DataChange::kAppend;
   request.needs_current_offset = true;
 }
 

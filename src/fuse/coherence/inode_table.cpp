@@ -32,7 +32,8 @@ bool KernelInode::may_append_at(uint64_t offset) const {
 
 bool KernelInode::is_recent_size(uint64_t offset) const {
   return offset == reported.size_bytes ||
-         (outdated_sizes.begin <= offset && offset < outdated_sizes.end && may_append_at(offset));
+         ((outdated_sizes.end != 0 || !is_size_confirmed || former_size_filter == UINT64_MAX) &&
+          may_append_at(offset));
 }
 
 uint32_t hash_acl(const proto::Access& access) {

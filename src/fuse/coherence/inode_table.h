@@ -25,7 +25,7 @@ struct KernelInode {
   void record_former_size(uint64_t size_bytes);
   // Whether an append that has not arrived yet can have taken `offset` from the kernel's size.
   [[nodiscard]] bool may_append_at(uint64_t offset) const;
-  // The same with far fewer false positives, but only for the resizes of other clients.
+  // The same without the sizes that were replaced before the lock of the inode was last free.
   [[nodiscard]] bool is_recent_size(uint64_t offset) const;
 
   uint64_t lookup_count = 0;

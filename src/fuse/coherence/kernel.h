@@ -47,7 +47,7 @@ enum class SystemCallKind : uint8_t {
 };
 
 // What a system call that requests the capabilities of a file does to its data.
-enum class DataChange : uint8_t { kUnknown, kNone, kAtOffset, kAppend };
+enum class DataChange : uint8_t { kUnknown, kNone, kAtOffset, kAppend, kAtOffsetOrAppend };
 
 struct SystemCall {
   pid_t thread_id = 0;

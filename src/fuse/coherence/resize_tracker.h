@@ -104,6 +104,11 @@ class ResizeTracker : CoherenceContext {
   }
   void set_unknown_range(InodeId inode_id, bool is_unknown);
   void record_lost_session();
+  // Makes drains wait briefly for the next write of the file, which may repeat a refused one.
+  void expect_repetition(InodeId inode_id);
+  [[nodiscard]] bool expects_repetition(InodeId inode_id) const {
+    return refusal_sequences_.contains(inode_id);
+  }
   // Watches the resizes in `ranges` that are not skipped. Returns whether there is none.
   [[nodiscard]] bool watch_resizes(const std::vector<KeyRange>& ranges, bool is_probe_due,
                                    absl::FunctionRef<bool(InodeId, const Resize&)> is_skipped);
@@ -124,6 +129,7 @@ class ResizeTracker : CoherenceContext {
   absl::flat_hash_map<pid_t, InodeId> resized_file_ids_;  // Its keys, by thread.
   // The open files of record_locked_file, by the arrival sequence of the unanswered request.
   absl::btree_multimap<uint64_t, InodeId> locked_file_ids_;
+  absl::btree_map<InodeId, uint64_t> refusal_sequences_;  // See expect_repetition.
   Resizes refresh_resizes_;
   Resizes announced_writes_;  // `is_applied` tells that the call has sent its WRITE or FALLOCATE.
 };

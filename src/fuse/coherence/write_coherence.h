@@ -47,6 +47,8 @@ class WriteCoherence : CoherenceContext {
   void record_fill(const Request& fill, KernelInode& inode);
   void expire_outdated_sizes(InodeId inode_id);
   void record_write_result(const Request& request, std::errc code);
+  // Counts the failed write-backs of the file since it has had a mappable handle.
+  [[nodiscard]] uint64_t get_lost_write_back_count(InodeId inode_id) const;
   void forget_fills(InodeId inode_id) { recent_fills_.erase(inode_id); }
   [[nodiscard]] bool has_erased_page(InodeId inode_id) const {
     return erased_pages_.contains(inode_id);
@@ -62,6 +64,8 @@ class WriteCoherence : CoherenceContext {
   void require_current_offset(Request& request, InodeId inode_id);
   // Returns the error for that REMOVEXATTR, or zero if the thread has no refused call.
   [[nodiscard]] std::errc take_refusal(InodeId inode_id, pid_t thread_id);
+  // Must succeed before a fill is answered. Records whether its thread reads with a GETATTR.
+  Result<void> classify_fill(Request& fill);
   void record_reader(const Request& request, InodeId inode_id);
   void record_announcement(const Request& request, InodeId inode_id, uint64_t size_bytes,
                            bool is_misplaced = false);
@@ -102,6 +106,9 @@ class WriteCoherence : CoherenceContext {
   struct AppendState {
     uint32_t cached_handle_count = 0;  // The mappable handles that write through the page cache.
     std::optional<pid_t> reader_thread_id;  // Of all fills so far, or 0 for several.
+    // The same for the threads that may use pages without a GETATTR, as a fault or a splice does.
+    std::optional<pid_t> ungated_thread_id;
+    absl::btree_set<pid_t> gated_thread_ids;  // Their first fill came from a read.
     uint64_t raise_sequence = 0;  // Of the last raise_size, until the inode's lock has been free.
     std::vector<pid_t> informed_thread_ids;     // They were in another call after that raise_size.
     absl::btree_set<pid_t> reading_thread_ids;  // They may be in a cached read; see record_reader.
@@ -184,6 +191,7 @@ class WriteCoherence : CoherenceContext {
   std::pair<InodeId, uint64_t> unreserved_write_;
   std::vector<ByteRange> written_back_ranges_;  // Of that file, during that write.
   absl::flat_hash_map<InodeId, AppendState> append_states_;
+  absl::flat_hash_map<InodeId, uint64_t> lost_write_back_counts_;
   // The files and threads whose GETXATTR will be repeated; see announce_truncation.
   absl::btree_set<std::pair<InodeId, pid_t>> announced_truncations_;
   absl::flat_hash_map<InodeId, FillExclusion> fill_exclusions_;

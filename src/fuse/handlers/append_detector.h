@@ -17,11 +17,19 @@ class AppendDetector {
   Result<bool> detect_append(FuseRequest& request, client::Operation& operation);
 
  private:
-  Result<bool> detect_asynchronous_append(FuseRequest& request, client::Operation& operation);
+  // What the memory of the caller shows about a write whose flags are not in its registers.
+  struct Submissions {
+    std::optional<bool> is_append;     // See is_submitted_append.
+    bool has_no_append_entry = false;  // See has_no_append_entry.
+  };
 
-  bool has_append_flag_;                                      // Of the descriptor.
-  std::optional<bool> is_at_recent_size_;                     // When the WRITE arrived.
-  std::shared_ptr<std::optional<bool>> is_submitted_append_;  // Null until it is requested.
+  Result<bool> detect_unknown_append(FuseRequest& request, client::Operation& operation);
+
+  bool has_append_flag_;  // Of the descriptor.
+  // In any attempt, the offset was not provably other than the kernel's size.
+  bool may_be_kernel_size_ = false;
+  bool is_at_recent_size_ = false;            // In any attempt, it matched one of those sizes.
+  std::shared_ptr<Submissions> submissions_;  // Null until they are requested.
 };
 
 // Fails a WRITE that does not append if it continues at OpenFile::wrong_offset. It would overwrite

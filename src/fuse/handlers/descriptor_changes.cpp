@@ -1,9 +1,12 @@
 #include "fuse/handlers/descriptor_changes.h"
 
+#include <fcntl.h>
+
 #include "base/probe.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/process/attribute_calls.h"
 #include "fuse/process/call_registers.h"
+#include "fuse/process/thread_status.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -12,7 +15,7 @@ namespace {
 CallTarget read_call_target(const FuseRequest& request, bool may_be_read_only) {
   const std::string text = read_call_text(request.thread_id);
   const CallTarget target = parse_call_target(text);
-  return target == CallTarget::kDescriptor && !may_be_read_only && !has_empty_path_flag(text)
+  return target == CallTarget::kDescriptor && !may_be_read_only && excludes_path_descriptor(text)
              ? CallTarget::kPath
              : target;
 }
@@ -79,6 +82,38 @@ Result<void> save_descriptor_change(FuseRequest& request, const client::InodeVie
 
 Result<void> save_descriptor_link(FuseRequest& request, const FuseRequest::Body& reply) {
   return save_before_reply(request, /*may_be_read_only=*/false, reply);
+}
+
+bool is_ring_request(const FuseRequest& request) {
+  return get_adapter(request.handle).get_options().is_close_durable &&
+         may_be_io_uring_worker(request.thread_id);
+}
+
+// io_uring first tries an open without O_CREAT and O_TRUNC in the submitting thread, and adds
+// O_NONBLOCK to it.
+void record_opener(const FuseRequest& request, const fuse_file_info& info, bool is_ring_open) {
+  if (const Result<OpenFile*> file = get_adapter(request.handle).find_open_file(info.fh)) {
+    (*file)->may_lack_flush = is_ring_open || (info.flags & O_NONBLOCK) != 0;
+    (*file)->user_thread_id = is_ring_open ? 0 : request.thread_id;
+  }
+}
+
+// io_uring writes in the submitting thread only with both O_DIRECT and O_NONBLOCK.
+void require_save_without_flush(const FuseRequest& request, client::Operation& operation,
+                                uint64_t file_handle, int descriptor_flags) {
+  constexpr int kInlineWriteFlags = O_DIRECT | O_NONBLOCK;
+  FuseAdapter& adapter = get_adapter(request.handle);
+  const Result<OpenFile*> file = adapter.find_open_file(file_handle);
+  if (!file || !(*file)->may_lack_flush || !adapter.get_options().is_close_durable) {
+    return;
+  }
+  if ((descriptor_flags & kInlineWriteFlags) == kInlineWriteFlags ||
+      (request.thread_id != (*file)->user_thread_id && is_ring_request(request))) {
+    PROBE("fuse.change_without_flush_saved");
+    operation.require_save();
+  } else {
+    (*file)->user_thread_id = request.thread_id;
+  }
 }
 
 }  // namespace epochfs::fuse

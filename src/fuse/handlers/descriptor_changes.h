@@ -18,4 +18,16 @@ namespace epochfs::fuse {
 [[nodiscard]] Result<void> save_descriptor_link(FuseRequest& request,
                                                 const FuseRequest::Body& reply);
 
+// The close of an entry in the file table of an io_uring sends no FLUSH either. Only io_uring can
+// use such an entry, and no request tells it from an ordinary descriptor.
+
+// Whether the caller may be a worker of io_uring, on a mount whose close saves.
+[[nodiscard]] bool is_ring_request(const FuseRequest& request);
+// Follows FuseAdapter::open_file.
+void record_opener(const FuseRequest& request, const fuse_file_info& info, bool is_ring_open);
+// Precedes a mutation through `file_handle` in the same attempt. Makes it wait for its save if it
+// may come from such an entry.
+void require_save_without_flush(const FuseRequest& request, client::Operation& operation,
+                                uint64_t file_handle, int descriptor_flags = 0);
+
 }  // namespace epochfs::fuse

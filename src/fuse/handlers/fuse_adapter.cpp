@@ -109,13 +109,15 @@ tl::unexpected<Error> FuseAdapter::repeat_after_work(FuseRequest& request, Task 
 void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info& info) {
   const pid_t thread_id = fuse_req_ctx(handle)->pid;
   const KernelInode* inode = coherence_.get_inodes().find_inode(inode_id);
-  const OpenFile file{.inode_id = inode_id,
-                      .discard_count = client_->get_discard_count(),
-                      .saved_change_count = inode == nullptr ? 0 : inode->change_count,
-                      .mode = coherence_.get_writes().open_file(thread_id, inode_id, info.flags),
-                      .node_id = channel_.get_node_id(inode_id),
-                      .opener_thread_id = thread_id,
-                      .may_change_file = (info.flags & (O_ACCMODE | O_CREAT)) != O_RDONLY};
+  const OpenFile file{
+      .inode_id = inode_id,
+      .discard_count = client_->get_discard_count(),
+      .change_count = inode == nullptr ? 0 : inode->change_count,
+      .lost_write_back_count = coherence_.get_writes().get_lost_write_back_count(inode_id),
+      .mode = coherence_.get_writes().open_file(thread_id, inode_id, info.flags),
+      .node_id = channel_.get_node_id(inode_id),
+      .opener_thread_id = thread_id,
+      .may_change_file = (info.flags & (O_ACCMODE | O_CREAT)) != O_RDONLY};
   info.fh = ++last_file_handle_;
   info.keep_cache = 1;
   info.direct_io = file.mode.is_direct ? 1 : 0;

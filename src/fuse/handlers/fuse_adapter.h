@@ -30,13 +30,17 @@ struct FuseAdapterOptions {
 
 struct OpenFile {
   InodeId inode_id = 0;
-  uint64_t discard_count = 0;       // Client::get_discard_count() when it was opened.
-  uint64_t saved_change_count = 0;  // KernelInode::change_count when it was opened or saved.
+  uint64_t discard_count = 0;          // Client::get_discard_count() when it was opened.
+  uint64_t change_count = 0;           // KernelInode::change_count when it was opened.
+  uint64_t lost_write_back_count = 0;  // WriteCoherence::get_lost_write_back_count() at that time.
   OpenMode mode;
   uint64_t node_id = 0;
   pid_t opener_thread_id = 0;
   bool may_change_file = false;  // Otherwise its close saves nothing.
   bool may_unlock_soon = false;  // It has had a FLUSH, so a RELEASE that unlocks may be in transit.
+  // It may be only in the file table of an io_uring, whose close sends no FLUSH.
+  bool may_lack_flush = false;
+  pid_t user_thread_id = 0;  // The last of its callers that is known to be no io_uring worker.
   // The offset of its descriptor after its last append, if that had an outdated size.
   std::optional<uint64_t> wrong_offset;
 };
@@ -94,7 +98,7 @@ class FuseAdapter {
   [[nodiscard]] bool has_open_files();
   // Fails with EIO if epochs were discarded since the file was opened, or if its lock was lost.
   [[nodiscard]] Result<OpenFile*> find_open_file(uint64_t file_handle);
-  // Makes the next close of each writable descriptor of the inode save.
+  // Makes each close of each writable descriptor of the inode save.
   void record_change(InodeId inode_id);
   // Precedes a truncation without a file handle, which may be the O_TRUNC of a read-only open.
   void record_truncating_open(InodeId inode_id, pid_t thread_id);

@@ -4,9 +4,7 @@
 #include <utility>
 
 #include "fuse/handlers/handlers.h"
-#include "fuse/process/call_registers.h"
 #include "fuse/process/process_memory.h"
-#include "fuse/process/write_calls.h"
 
 namespace epochfs::fuse {
 
@@ -25,23 +23,18 @@ Result<bool> WriteAnnouncer::announce_write(FuseRequest& request, client::Operat
   }
   ASSIGN_OR_RETURN(const bool is_accepted,
                    coherence.get_writes().announce_write(request, operation, inode_id));
-  const bool is_asynchronous =
-      request.data_change == DataChange::kUnknown &&
-      parse_write_position(read_call_text(request.thread_id), /*has_append_flag=*/false) ==
-          WritePosition::kAsynchronous;
-  if (!is_accepted || (!is_asynchronous && request.data_change != DataChange::kAppend)) {
+  if (!is_accepted || (request.data_change != DataChange::kAppend &&
+                       request.data_change != DataChange::kAtOffsetOrAppend)) {
     return is_accepted;
   }
   needs_current_offset_ = std::make_shared<bool>(false);
   return adapter.repeat_after_work(
-      request,
-      [is_asynchronous, inode_id, result = needs_current_offset_, thread_id = request.thread_id,
-       device_number = adapter.get_channel().get_locator().get_device_number()] {
+      request, [inode_id, result = needs_current_offset_, thread_id = request.thread_id,
+                device_number = adapter.get_channel().get_locator().get_device_number()] {
         const auto maps_file = [&](const MemoryMapping& mapping) {
           return mapping.device_number == device_number && mapping.inode_number == inode_id;
         };
-        *result = is_asynchronous ? has_submitted_append(thread_id)
-                                  : std::ranges::any_of(list_mappings(thread_id), maps_file);
+        *result = std::ranges::any_of(list_mappings(thread_id), maps_file);
       });
 }
 

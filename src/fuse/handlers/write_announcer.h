@@ -7,8 +7,8 @@
 
 namespace epochfs::fuse {
 
-// Runs WriteCoherence::announce_write for one GETXATTR, and repeats it if the caller's memory shows
-// an asynchronous append, or an append whose buffer may be a mapping of its own file.
+// Runs WriteCoherence::announce_write for one GETXATTR, and repeats it if the call may append and
+// its process maps the file.
 class WriteAnnouncer {
  public:
   // Part of each attempt of `request`. Returns false if the write must be refused.

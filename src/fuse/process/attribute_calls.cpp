@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 
 #include "fuse/process/call_registers.h"
+#include "fuse/process/write_calls.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -48,17 +49,29 @@ CallTarget parse_call_target(std::string_view text) {
                                                                   : CallTarget::kDescriptor;
 }
 
-bool has_empty_path_flag(std::string_view text) {
-  const CallRegisters call = parse_call_registers(text).value_or(CallRegisters{});
+bool excludes_path_descriptor(std::string_view text) {
+  const CallRegisters call = parse_call_registers(text).value_or(CallRegisters{.number = -1});
   switch (call.number) {
-    case kFchmodat2Number:
     case SYS_utimensat:
-      return (call.arguments[3] & AT_EMPTY_PATH) != 0;
-    case SYS_fchownat:
+      return (call.arguments[3] & AT_EMPTY_PATH) == 0;
     case SYS_linkat:
-      return (call.arguments[4] & AT_EMPTY_PATH) != 0;
+      return (call.arguments[4] & AT_EMPTY_PATH) == 0;
+#ifdef SYS_link
+    case SYS_futimesat:
+    case SYS_link:
+#endif
+    case SYS_fchmod:
+    case SYS_fchown:
+    case SYS_fremovexattr:
+    case SYS_fsetxattr:
+    // These remove the set-id bits and the capabilities of their file.
+    case SYS_fallocate:
+    case SYS_ftruncate:
+    case SYS_pwrite64:
+    case SYS_write:
+      return true;
     default:
-      return false;
+      return is_vectored_write(call);
   }
 }
 

@@ -16,8 +16,8 @@ enum class CallTarget : uint8_t {
 
 // Parses the format of /proc/PID/syscall.
 [[nodiscard]] CallTarget parse_call_target(std::string_view text);
-// Whether the call has AT_EMPTY_PATH, with which it can change or link the object of an O_PATH
-// descriptor.
-[[nodiscard]] bool has_empty_path_flag(std::string_view text);
+// Whether a call that is not CallTarget::kPath is known to reject an O_PATH descriptor, or to link
+// a path. Any other call may have AT_EMPTY_PATH.
+[[nodiscard]] bool excludes_path_descriptor(std::string_view text);
 
 }  // namespace epochfs::fuse

@@ -58,6 +58,19 @@ bool contains_id(const std::vector<UserNamespace::IdRange>& ranges, uint32_t id)
   });
 }
 
+// Blocks while the thread is in execve.
+std::optional<uint32_t> read_task_flags(pid_t thread_id) {
+  constexpr int kFieldsBeforeFlags = 6;
+  std::string line;
+  std::getline(system::open_thread_file(thread_id, "stat"), line, '\0');
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  for (int count = 0; count < kFieldsBeforeFlags; ++count) {
+    fields >> line;
+  }
+  uint32_t flags = 0;
+  return fields >> flags ? std::optional(flags) : std::nullopt;
+}
+
 }  // namespace
 
 ThreadStatus parse_thread_status(std::istream& stream) {
@@ -157,19 +170,14 @@ bool has_address_space(pid_t thread_id) {
 
 bool is_exiting_by_signal(pid_t thread_id) {
   constexpr uint32_t kSignaledFlag = 0x400;  // PF_SIGNALED.
-  constexpr int kFieldsBeforeFlags = 6;
   // An exiting thread closes its files without an address space. Any other may be in execve.
-  if (has_address_space(thread_id)) {
-    return false;
-  }
-  std::string line;
-  std::getline(system::open_thread_file(thread_id, "stat"), line, '\0');
-  std::istringstream fields(line.substr(line.rfind(')') + 1));
-  for (int count = 0; count < kFieldsBeforeFlags; ++count) {
-    fields >> line;
-  }
-  uint32_t flags = 0;
-  return fields >> flags && (flags & kSignaledFlag) != 0;
+  return !has_address_space(thread_id) &&
+         (read_task_flags(thread_id).value_or(0) & kSignaledFlag) != 0;
+}
+
+bool may_be_io_uring_worker(pid_t thread_id) {
+  constexpr uint32_t kWorkerFlag = 0x10;  // PF_IO_WORKER.
+  return (read_task_flags(thread_id).value_or(kWorkerFlag) & kWorkerFlag) != 0;
 }
 
 bool is_waiting_for_inode_lock(pid_t thread_id) {

@@ -43,6 +43,9 @@ struct ThreadStatus {
 // False once the thread is exiting. Takes no lock of the thread.
 [[nodiscard]] bool has_address_space(pid_t thread_id);
 [[nodiscard]] bool is_exiting_by_signal(pid_t thread_id);
+// True also if the thread cannot be inspected. It must be waiting for a request that changes a
+// file.
+[[nodiscard]] bool may_be_io_uring_worker(pid_t thread_id);
 // False if the thread cannot be traced, or if its wait function also sleeps for other reasons.
 [[nodiscard]] bool is_waiting_for_inode_lock(pid_t thread_id);
 

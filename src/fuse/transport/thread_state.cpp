@@ -70,26 +70,36 @@ constexpr auto kReadNumbers =
 constexpr auto kSpliceNumbers = std::to_array<int>({SYS_sendfile, SYS_splice, SYS_copy_file_range});
 constexpr auto kAsynchronousNumbers = std::to_array<int>({SYS_io_submit, SYS_io_uring_enter});
 
-// The first argument of each is the descriptor that it writes.
-constexpr auto kWriteNumbers =
-    std::to_array<int>({SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2});
 constexpr auto kGetxattrNumbers = std::to_array<int>({SYS_fgetxattr, SYS_getxattr, SYS_lgetxattr});
 
-DataChange classify_data_change(const SystemCall& call, const CallRegisters& registers) {
-  if (call.is_chown || is_truncating_call(registers) ||
-      std::ranges::count(kGetxattrNumbers, registers.number) != 0) {
-    return DataChange::kNone;
-  }
+// The stack identifies the calls of io_uring and of 32-bit programs, which have no native number.
+DataChange classify_data_change(const SystemCall& call, const CallRegisters& registers,
+                                std::string_view stack) {
+  const auto has_frame = [&](std::string_view name) {
+    return stack.find(name) != std::string::npos;
+  };
   if (registers.number == SYS_fallocate ||
-      std::ranges::count(kSpliceNumbers, registers.number) != 0) {
+      std::ranges::count(kSpliceNumbers, registers.number) != 0 ||
+      has_frame("fuse_file_fallocate") || has_frame("iter_file_splice_write")) {
     return DataChange::kAtOffset;
   }
-  if (std::ranges::count(kWriteNumbers, registers.number) == 0) {
-    return DataChange::kUnknown;
+  if (!is_native_write(registers) && registers.number != SYS_io_submit &&
+      !has_frame("_write_iter")) {
+    return call.is_chown || is_truncating_call(registers) || has_frame("do_truncate") ||
+                   std::ranges::count(kGetxattrNumbers, registers.number) != 0 ||
+                   (has_frame("fuse_getxattr") && !has_frame("need_killpriv"))
+               ? DataChange::kNone
+               : DataChange::kUnknown;
   }
-  const uint64_t flags =
-      read_descriptor_field(call.thread_id, registers.arguments[0], "flags:").value_or(0);
-  return parse_write_position(call.registers, (flags & O_APPEND) != 0) == WritePosition::kEndOfFile
+  // The first argument of each call with known flags is the descriptor that it writes.
+  const std::optional<uint64_t> write_flags = read_write_flags(call.thread_id, registers);
+  const std::optional<uint64_t> descriptor_flags =
+      write_flags ? read_descriptor_field(call.thread_id, registers.arguments[0], "flags:")
+                  : std::nullopt;
+  if (!write_flags || !descriptor_flags) {
+    return DataChange::kAtOffsetOrAppend;
+  }
+  return is_appending_write(*write_flags, (*descriptor_flags & O_APPEND) != 0)
              ? DataChange::kAppend
              : DataChange::kAtOffset;
 }
@@ -260,23 +270,29 @@ SystemCall read_system_call(pid_t thread_id) {
   call.may_create_entry = stack.find("filename_create") != std::string::npos ||
                           (entry_call != nullptr && entry_call->is_creation);
   call.may_create_entry &= classify_kernel_stack(stack) != SystemCallKind::kPathWalk;
-  call.is_chown = std::ranges::count(kChownNumbers, number) != 0;
+  call.is_chown =
+      std::ranges::count(kChownNumbers, number) != 0 || absl::StrContains(stack, "chown_common");
   call.is_stat = std::ranges::count(kStatNumbers, number) != 0;
   call.accepts_placeholder = call.is_stat || entry_call != nullptr || call.may_create_entry;
-  call.data_change = is_worker ? DataChange::kUnknown : classify_data_change(call, *registers);
-  call.is_write = call.data_change == DataChange::kAtOffset ||
-                  call.data_change == DataChange::kAppend || number == SYS_io_submit ||
-                  stack.find("fuse_direct_IO") != std::string::npos;
-  call.write_bytes = number == SYS_write || number == SYS_pwrite64 ? arguments[2] : 0;
+  call.data_change = classify_data_change(call, *registers, stack);
+  call.is_write =
+      (call.data_change != DataChange::kNone && call.data_change != DataChange::kUnknown) ||
+      stack.find("fuse_direct_IO") != std::string::npos;
+  call.write_bytes =
+      number == SYS_write || number == SYS_pwrite64 || absl::StrContains(stack, " vfs_write+")
+          ? arguments[2]
+          : 0;
   call.is_faulting = stack.find("handle_mm_fault") != std::string::npos;
   call.is_zeroing_pages =
       absl::StrContains(stack, "truncate_") && absl::StrContains(stack, "fuse_") &&
       (absl::StrContains(stack, "_fallocate") || absl::StrContains(stack, "_write_iter"));
   const bool is_splice = std::ranges::count(kSpliceNumbers, number) != 0;
   const bool has_source = is_splice || std::ranges::count(kReadNumbers, number) != 0;
-  call.is_read = (has_source || std::ranges::count(kAsynchronousNumbers, number) != 0) &&
+  call.is_read = (has_source || std::ranges::count(kAsynchronousNumbers, number) != 0 ||
+                  absl::StrContains(stack, "filemap_read+") ||
+                  absl::StrContains(stack, "filemap_splice_read+")) &&
                  stack.find("handle_mm_fault") == std::string::npos;
-  call.has_buffer = !is_splice;
+  call.has_buffer = !is_splice && !absl::StrContains(stack, "filemap_splice_read+");
   if (has_source) {
     call.source_id =
         read_descriptor_field(thread_id, arguments[number == SYS_sendfile ? 1 : 0], "ino:");

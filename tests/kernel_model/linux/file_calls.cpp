@@ -1,5 +1,6 @@
 #include "kernel_model/linux/file_calls.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -19,6 +20,13 @@ namespace {
 constexpr size_t kMaxRequestPageCount = 256;
 
 Semaphore::Guard lock_inode(Inode& inode) { return {inode.machine.scheduler, inode.lock, true}; }
+
+// Sets a flag of the current thread until the result is destroyed.
+auto enter_stack_frame(Inode& inode, bool Thread::* flag) {
+  Thread& thread = inode.machine.scheduler.get_current_thread();
+  thread.*flag = true;
+  return absl::Cleanup([&thread, flag] { thread.*flag = false; });
+}
 
 // fuse_finish_open and its callers.
 File finish_open(const DentryPointer& dentry, const fuse_file_info& reply, int flags) {
@@ -105,6 +113,7 @@ Result<File> open_existing_file(const DentryPointer& dentry, int flags) {
   ASSIGN_OR_RETURN(const fuse_file_info info, send_open(inode, flags));
   File file = finish_open(dentry, info, flags);
   if ((flags & O_TRUNC) != 0) {
+    const auto frame = enter_stack_frame(inode, &Thread::is_truncating);
     const bool has_capabilities = request_capabilities(inode).has_value();  // do_truncate.
     inode.machine.scheduler.allow_preemption();
     const Semaphore::Guard lock = lock_inode(inode);
@@ -325,6 +334,7 @@ Result<uint64_t> seek_to_end(const File& file) {
 }
 
 Result<void> truncate_file(const File& file, uint64_t size_bytes) {
+  const auto frame = enter_stack_frame(file.get_inode(), &Thread::is_truncating);
   const bool has_capabilities = request_capabilities(file.get_inode()).has_value();  // do_truncate.
   const Semaphore::Guard lock = lock_inode(file.get_inode());
   if (has_capabilities && request_capabilities(file.get_inode())) {  // notify_change.
@@ -349,6 +359,7 @@ Result<std::string> read_file(const File& file, uint64_t offset, uint64_t size_b
   }
   RETURN_IF_ERROR(update_attributes(inode, kSizeField, file.handle.get()));
   inode.machine.scheduler.allow_preemption();
+  const auto frame = enter_stack_frame(inode, &Thread::is_reading);
   std::string data;
   while (offset < std::min(end_offset, inode.get_size_bytes())) {
     ASSIGN_OR_RETURN(const PagePointer page, read_page(file.handle, offset / kPageBytes));
@@ -376,6 +387,7 @@ Result<void> write_file(const File& file, uint64_t offset, std::string_view data
 Result<void> write_file(const File& file, uint64_t offset, std::string_view data,
                         uint64_t& written_bytes) {
   Inode& inode = file.get_inode();
+  const auto frame = enter_stack_frame(inode, &Thread::is_writing);
   const Semaphore::Guard lock = lock_inode(inode);
   if ((file.handle->info.flags & O_APPEND) != 0) {
     offset = inode.get_size_bytes();

@@ -22,6 +22,9 @@ namespace epochfs::kernel_model {
 
 enum class Signal : uint8_t { kNone, kHandled, kFatal };
 
+// How a thread enters the kernel. /proc shows a native call number only for the first.
+enum class CallInterface : uint8_t { kNative, k32Bit, kIoUring };
+
 struct Thread {
   Thread(pid_t thread_id, std::string thread_name, Task body)
       : id(thread_id), name(std::move(thread_name)), fiber(std::move(body)) {}
@@ -44,8 +47,12 @@ struct Thread {
   std::set<std::string> paths;           // The arguments of that call whose walk has begun.
   bool is_in_path_walk = false;          // Its stack has a frame of link_path_walk.
   bool is_checking_permission = false;   // Its stack has a frame of fuse_permission.
-  bool is_clearing_gap = false;          // It is in the truncate_pagecache_range of a write.
-  bool is_invalidating_pages = false;    // It is in the invalidate_inode_pages2 of a statx.
+  bool is_reading = false;               // Its stack has a frame of filemap_read.
+  bool is_writing = false;               // Its stack has a frame of fuse_file_write_iter.
+  bool is_truncating = false;            // Its stack has a frame of do_truncate.
+  CallInterface interface = CallInterface::kNative;
+  bool is_clearing_gap = false;        // It is in the truncate_pagecache_range of a write.
+  bool is_invalidating_pages = false;  // It is in the invalidate_inode_pages2 of a statx.
 
   // Owned by Scheduler.
   bool is_runnable = false;

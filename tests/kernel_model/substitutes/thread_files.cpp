@@ -17,6 +17,7 @@
 namespace epochfs::system {
 namespace {
 
+using kernel_model::CallInterface;
 using kernel_model::Signal;
 using kernel_model::Thread;
 
@@ -27,9 +28,18 @@ char get_state(const Thread& thread) {
   return thread.wait_reason == "timer" || thread.wait_reason == "reply" ? 'S' : 'D';
 }
 
+// No native call has the number of a 32-bit one here. A worker of io_uring has no user registers.
+std::string make_call_text(const Thread& thread) {
+  if (thread.interface == CallInterface::kNative || thread.is_in_page_fault()) {
+    return thread.system_call;
+  }
+  return thread.interface == CallInterface::k32Bit ? "1000" + thread.system_call
+                                                   : "426 0 0 0 0 0 0 0 0";
+}
+
 std::optional<std::string> make_thread_file(const Thread& thread, std::string_view name) {
   if (name == "syscall") {
-    return thread.is_runnable ? "running" : thread.system_call;
+    return thread.is_runnable ? "running" : make_call_text(thread);
   }
   if (name == "stack") {
     if (thread.is_clearing_gap) {
@@ -38,6 +48,17 @@ std::optional<std::string> make_thread_file(const Thread& thread, std::string_vi
     if (thread.is_invalidating_pages) {
       return "invalidate_inode_pages2_range\nfuse_do_getattr\ndo_statx";
     }
+    if (thread.is_reading) {
+      return "filemap_read+\nfuse_file_read_iter";
+    }
+    if (thread.is_writing) {
+      return thread.interface == CallInterface::k32Bit ? "fuse_file_write_iter\n vfs_write+"
+                                                       : "fuse_file_write_iter";
+    }
+    // Directed tests use a native thread without a call number as a truncation of unknown kind.
+    if (thread.is_truncating && thread.interface != CallInterface::kNative) {
+      return "fuse_simple_request\n do_truncate+";
+    }
     return thread.is_in_path_walk ? "fuse_permission\nlink_path_walk" : "fuse_simple_request";
   }
   if (name == "wchan" && !thread.is_runnable && thread.wait_reason == "semaphore") {
@@ -45,6 +66,9 @@ std::optional<std::string> make_thread_file(const Thread& thread, std::string_vi
   }
   if (name == "fdinfo/0") {
     return fmt::format("flags: 0{:o}\n", thread.descriptor_flags);
+  }
+  if (name == "stat") {
+    return fmt::format("{} (program) {} 1 1 1 0 -1 0", thread.id, get_state(thread));
   }
   if (name == "status") {
     return fmt::format("State: {}\nTgid: {}\nUid: {}\nSigPnd: {:x}\nSigBlk: 0\nCapEff: {:x}\n",

@@ -2,10 +2,11 @@
 
 Trigger: the kernel starts the io_uring worker while the program runs in user mode, here after a
 linked timeout. The file is open without O_APPEND, and another mount appends and saves records.
-Expected: the file has all records.
+Expected: the file has each record once.
 Control: the worker starts while the program waits within io_uring_enter.
 """
 
+import errno
 import os
 import struct
 import time
@@ -53,7 +54,10 @@ def append_by_io_uring(descriptor):
     ring = Ring(4)
     for index in range(RECORD_COUNT):
         record = bytearray(format_record(0, index))
-        assert submit_append(ring, descriptor, record, starts_worker=index == 0) == len(record)
+        result = submit_append(ring, descriptor, record, starts_worker=index == 0)
+        while result == -errno.ESTALE:  # docs/posix.md lists that error.
+            result = submit_append(ring, descriptor, record, starts_worker=False)
+        assert result == len(record)
         time.sleep(0.01)
 
 
@@ -69,7 +73,10 @@ def run_case():
         assert cluster.wait_for_caller(caller_id, 120) == 0
         content = read_file(cluster.get_path(1, "log"))
         lost_counts = [
-            sum(format_record(mount_index, index) not in content for index in range(RECORD_COUNT))
+            sum(
+                content.count(format_record(mount_index, index)) != 1
+                for index in range(RECORD_COUNT)
+            )
             for mount_index in (0, 1)
         ]
         return "lost records by mount: [0, 0]", f"lost records by mount: {lost_counts}"

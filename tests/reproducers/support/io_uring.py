@@ -45,10 +45,10 @@ class Ring:
         arguments = (IORING_REGISTER_FILES, get_address(array), len(array))
         call_kernel(SYS_IO_URING_REGISTER, self.descriptor, *arguments)
 
-    def submit_request(self, opcode, descriptor, buffer, offset=0, flags=0):
+    def submit_request(self, opcode, descriptor, buffer, offset=0, flags=0, write_flags=0):
         index = self.words[self.tail_index] % self.entry_count
         fields = (opcode, flags, 0, descriptor, offset, get_address(buffer), len(buffer))
-        struct.pack_into("BBHiqQI36x", self.entries, index * ENTRY_BYTES, *fields)
+        struct.pack_into("BBHiqQII32x", self.entries, index * ENTRY_BYTES, *fields, write_flags)
         self.words[self.array_index + index] = index
         self.words[self.tail_index] += 1
         call_kernel(SYS_IO_URING_ENTER, self.descriptor, 1, 0, 0, 0, 0)
@@ -63,4 +63,9 @@ class Ring:
     def read_data(self, descriptor, buffer, offset=0, flags=0):
         """Returns the number of bytes, or a negative errno."""
         self.submit_request(IORING_OP_READ, descriptor, buffer, offset, flags)
+        return self.wait_for_result()
+
+    def write_data(self, descriptor, buffer, offset=0, write_flags=0):
+        """Returns the number of bytes, or a negative errno."""
+        self.submit_request(IORING_OP_WRITE, descriptor, buffer, offset, write_flags=write_flags)
         return self.wait_for_result()
