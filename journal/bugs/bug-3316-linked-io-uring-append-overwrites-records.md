@@ -1,6 +1,6 @@
 # Bug 3316: A linked io_uring append overwrites another mount's fsynced records
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), in 0.4.0.
 
@@ -12,6 +12,13 @@ Found by an independent tester (a model), in 0.4.0.
 - **Cause.** The kernel issues the linked write as task work of the submitter, while `/proc/TID/syscall` shows whatever it was doing (`clock_nanosleep` here, -1 after an interrupt). `parse_write_position` (src/fuse/process/write_calls.cpp) returns `kOffset` for each number that it does not know, so the record goes to the kernel's old size.
 - **Fix idea.** Return `kOffset` only for known synchronous calls, and check the stack for `io_write`: task work can also run at the end of a real `write` or `pwritev2`. Every other reader of `/proc/TID/syscall` has the same blind spot.
 
+## Fix
+
+An unknown call number no longer counts as a write by offset; see [bug 3006](bug-3006-io-uring-append-beside-copy-overwrites-records.md). If the kernel stack shows `task_work_run`, `read_system_call` discards the registers, because they are
+those of a call that has ended. The code for writes and for direct reads uses only that function.
+
 ## Tests
 
 `tests/reproducers/programs/linked_io_uring_append_overwrites_records.py`
+
+The same script with `--writing`

@@ -1,6 +1,6 @@
 # Bug 3317: `linkat` with `AT_EMPTY_PATH` through io_uring is not saved
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), in 0.4.0.
 
@@ -8,6 +8,10 @@ Found by an independent tester (a model), in 0.4.0.
 
 - **Script:** `empty_path_link_through_io_uring_is_not_saved.py`. 2/2 on 7.3; control (`linkat(2)`) passes. The link is lost after `close` and a crash of the daemon.
 - **Promise.** D3. **Cause.** `has_empty_path_flag` (src/fuse/process/attribute_calls.cpp) is false for a worker. Adding i386 numbers for 3016 will not fix it.
+
+## Fix
+
+That of [bug 3016](bug-3016-empty-path-chown-of-32-bit-program-is-not-saved.md).
 
 ## Tests
 

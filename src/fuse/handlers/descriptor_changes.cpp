@@ -1,12 +1,14 @@
 #include "fuse/handlers/descriptor_changes.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 
 #include "base/probe.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/process/attribute_calls.h"
 #include "fuse/process/call_registers.h"
 #include "fuse/process/thread_status.h"
+#include "fuse/transport/thread_state.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -98,22 +100,32 @@ void record_opener(const FuseRequest& request, const fuse_file_info& info, bool 
   }
 }
 
-// io_uring writes in the submitting thread only with both O_DIRECT and O_NONBLOCK.
-void require_save_without_flush(const FuseRequest& request, client::Operation& operation,
-                                uint64_t file_handle, int descriptor_flags) {
-  constexpr int kInlineWriteFlags = O_DIRECT | O_NONBLOCK;
+// With O_DIRECT, io_uring can write in the submitting thread.
+Result<void> require_save_without_flush(FuseRequest& request, client::Operation& operation,
+                                        uint64_t file_handle, int descriptor_flags) {
   FuseAdapter& adapter = get_adapter(request.handle);
   const Result<OpenFile*> file = adapter.find_open_file(file_handle);
-  if (!file || !(*file)->may_lack_flush || !adapter.get_options().is_close_durable) {
-    return;
+  if (!file || !(*file)->may_lack_flush || !adapter.get_options().is_close_durable ||
+      request.is_replayed) {
+    return {};
   }
-  if ((descriptor_flags & kInlineWriteFlags) == kInlineWriteFlags ||
-      (request.thread_id != (*file)->user_thread_id && is_ring_request(request))) {
+  bool may_use_ring = false;
+  if ((descriptor_flags & O_DIRECT) != 0) {
+    const SystemCall call = read_system_call(request.thread_id);
+    if (call.kind == SystemCallKind::kRunning) {
+      return adapter.wait_for_caller_sleep(request);
+    }
+    may_use_ring =
+        call.data_change != DataChange::kAtOffset && call.data_change != DataChange::kAppend &&
+        parse_call_registers(call.registers).value_or(CallRegisters{}).number != SYS_io_submit;
+  }
+  if (may_use_ring || (request.thread_id != (*file)->user_thread_id && is_ring_request(request))) {
     PROBE("fuse.change_without_flush_saved");
     operation.require_save();
   } else {
     (*file)->user_thread_id = request.thread_id;
   }
+  return {};
 }
 
 }  // namespace epochfs::fuse

@@ -27,7 +27,7 @@ namespace epochfs::fuse {
 void record_opener(const FuseRequest& request, const fuse_file_info& info, bool is_ring_open);
 // Precedes a mutation through `file_handle` in the same attempt. Makes it wait for its save if it
 // may come from such an entry.
-void require_save_without_flush(const FuseRequest& request, client::Operation& operation,
-                                uint64_t file_handle, int descriptor_flags = 0);
+Result<void> require_save_without_flush(FuseRequest& request, client::Operation& operation,
+                                        uint64_t file_handle, int descriptor_flags = 0);
 
 }  // namespace epochfs::fuse

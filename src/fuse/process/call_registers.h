@@ -24,8 +24,11 @@ struct CallRegisters {
 
 // The text of a thread that is not asleep, whose system call the kernel does not show.
 inline constexpr std::string_view kRunningCallText = "running";
+// A text that parses as that of a worker of io_uring.
+inline constexpr std::string_view kWorkerCallText = "-1 0x0 0x0";
 
-// Returns the line of /proc/PID/syscall, which is empty if the thread cannot be inspected.
+// Returns the line of /proc/PID/syscall, which is empty if the thread cannot be inspected. For a
+// read, write or open it can show an earlier call, which only read_system_call detects.
 [[nodiscard]] std::string read_call_text(pid_t thread_id);
 // Parses the format of /proc/PID/syscall. Returns nothing if `text` has no call number.
 [[nodiscard]] std::optional<CallRegisters> parse_call_registers(std::string_view text);

@@ -13,6 +13,7 @@
 
 #include "fuse/process/call_registers.h"
 #include "fuse/process/process_memory.h"
+#include "fuse/transport/thread_state.h"
 #include "system/mount_table.h"
 #include "system/thread_files.h"
 
@@ -79,7 +80,7 @@ bool is_in_mount_table(pid_t thread_id, dev_t device_number) {
 std::optional<std::vector<MappedBuffer>> find_mapped_buffers(pid_t thread_id, dev_t device_number,
                                                              InodeId source_id,
                                                              const ByteRange& range) {
-  const std::string text = read_call_text(thread_id);
+  const std::string text = read_system_call(thread_id).registers;
   if (text == kRunningCallText) {
     return std::nullopt;
   }

@@ -241,12 +241,11 @@ int read_runnable_thread_count() {
 SystemCall read_system_call(pid_t thread_id) {
   SystemCall call{.thread_id = thread_id};
   call.registers = read_call_text(thread_id);
-  const std::optional<CallRegisters> registers = parse_call_registers(call.registers);
+  std::optional<CallRegisters> registers = parse_call_registers(call.registers);
   if (!registers) {
     call.kind = call.registers.empty() ? SystemCallKind::kUnknown : SystemCallKind::kRunning;
     return call;
   }
-  const auto& [number, arguments, is_worker] = *registers;
   std::string stack = read_kernel_stack(thread_id);
   if (!classify_kernel_stack(stack)) {  // A signal may have woken the thread meanwhile.
     if (is_thread_runnable(thread_id)) {
@@ -256,6 +255,12 @@ SystemCall read_system_call(pid_t thread_id) {
     }
     stack = read_kernel_stack(thread_id);
   }
+  // io_uring can issue a request on the way back from any call, whose registers then remain.
+  if (absl::StrContains(stack, "task_work_run")) {
+    call.registers = kWorkerCallText;
+    registers = CallRegisters{.number = -1, .is_worker = true};
+  }
+  const auto& [number, arguments, is_worker] = *registers;
   call.kind = classify_kernel_stack(stack).value_or(is_worker ? SystemCallKind::kUnknown
                                                               : SystemCallKind::kPathWalk);
   call.is_lock_free =

@@ -18,7 +18,7 @@ from support.runner import IS_CONTROL, run_reproducer
 
 IORING_OP_OPENAT, IORING_OP_CLOSE = 18, 19
 AT_FDCWD = -100
-EXPECTED = {"opened": b"new", "truncated": b"", "registered": b"new"}
+EXPECTED = {"opened": b"new", "truncated": b"", "registered": b"new", "direct": b"new"}
 
 
 def run_table_request(ring, opcode, descriptor, address=0, open_flags=0):
@@ -35,8 +35,8 @@ def run_table_request(ring, opcode, descriptor, address=0, open_flags=0):
 
 def change_file(path, variant):
     ring = io_uring.Ring(4)
-    if variant == "registered":
-        descriptor = os.open(path, os.O_WRONLY)
+    if variant in ("registered", "direct"):
+        descriptor = os.open(path, os.O_WRONLY | (os.O_DIRECT if variant == "direct" else 0))
         ring.register_files([descriptor])
         os.close(descriptor)
     else:
@@ -54,7 +54,7 @@ def change_file(path, variant):
 
 
 def run_case():
-    with start_cluster("--servers=1", "--shards=1", "--mounts=4", "--lease=3s") as cluster:
+    with start_cluster("--servers=1", "--shards=1", "--mounts=5", "--lease=3s") as cluster:
         for index, variant in enumerate(EXPECTED):
             os.mkdir(cluster.get_path(index, variant))
         for index, variant in enumerate(EXPECTED):
@@ -65,7 +65,7 @@ def run_case():
             if IS_CONTROL:
                 cluster.flush_mount(index)
             cluster.stop_node(f"mount-{index}", signal.SIGKILL)
-        return EXPECTED, {name: read_file(cluster.get_path(3, f"{name}/file")) for name in EXPECTED}
+        return EXPECTED, {name: read_file(cluster.get_path(4, f"{name}/file")) for name in EXPECTED}
 
 
 run_reproducer(run_case)

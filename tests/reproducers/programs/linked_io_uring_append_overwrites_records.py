@@ -2,7 +2,7 @@
 
 Trigger: no fault. One process per mount appends records through O_WRONLY | O_DIRECT with
 RWF_APPEND. Each append is linked behind a short timeout, so the kernel issues it while the thread
-is in another system call.
+is in another system call. With --writing, that call is a write to another file.
 Expected: the file has every record whose write has succeeded.
 Control: the thread waits in io_uring_enter instead.
 """
@@ -11,6 +11,7 @@ import errno
 import mmap
 import os
 import struct
+import sys
 import time
 
 from support.cluster import start_cluster
@@ -35,7 +36,11 @@ def append_record(ring, descriptor, record):
         ring.words[ring.array_index + index] = index
     ring.words[ring.tail_index] += len(entries)
     call_kernel(SYS_IO_URING_ENTER, ring.descriptor, len(entries), 0, 0, 0, 0)
-    if not IS_CONTROL:
+    if "--writing" in sys.argv:
+        with open(os.devnull, "wb", buffering=0) as sink:
+            while ring.words[ring.head_index + 1] - ring.words[ring.head_index] < len(entries):
+                os.writev(sink.fileno(), [b"x"] * 1000)
+    elif not IS_CONTROL:
         time.sleep(0.005)
     return [ring.wait_for_result() for _ in entries][-1]
 
