@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "fuse/coherence/inode_table.h"
 #include "model/posix_acl.h"
 
 namespace epochfs::fuse {
@@ -17,6 +18,7 @@ constexpr uint64_t kChecksPerSweep = 32768;
 constexpr size_t kMaxSearchedIdCount = 4096;
 constexpr size_t kMaxAclBytes = 132;  // 16 entries.
 constexpr char kHashPrefix = '#';     // An ACL starts with its version.
+constexpr uint32_t kNoUserId = UINT32_MAX;
 
 std::string shorten_acl(const std::string& value) {
   return value.size() <= kMaxAclBytes
@@ -29,7 +31,9 @@ void expire_records(auto& records) {
   for (auto& entry : records) {
     entry.second.precedes_sweep = true;
   }
-  records.rehash(0);
+  if constexpr (requires { records.rehash(0); }) {
+    records.rehash(0);
+  }
 }
 
 }  // namespace
@@ -56,6 +60,22 @@ proto::Access RecalledAncestors::FormerState::make_access(const proto::Access* c
   return access;
 }
 
+proto::Access RecalledAncestors::FormerState::make_min_access(const proto::Access& current) const {
+  proto::Access access = make_access(&current);
+  access.set_type(current.type());
+  if (file_acl_hash != 0 && file_acl_hash == hash_acl(current)) {
+    *access.add_extended_attributes() = *find_extended_attribute(current, kAccessAclName);
+  } else if ((file_acl_hash != 0 || !acl_value.empty()) && access.extended_attributes().empty()) {
+    access.set_mode(attributes.mode & S_IRWXU);
+  }
+  return access;
+}
+
+void RecalledAncestors::forget_directory(InodeId directory_id) {
+  acl_values_.erase(directory_id);
+  files_.erase(files_.lower_bound({directory_id, 0}), files_.lower_bound({directory_id + 1, 0}));
+}
+
 void RecalledAncestors::record_acl(InodeId directory_id, const proto::Access& access) {
   if (const proto::ExtendedAttribute* acl = find_extended_attribute(access, kAccessAclName)) {
     acl_values_[directory_id] = shorten_acl(acl->value());
@@ -80,17 +100,68 @@ void RecalledAncestors::add_directory(InodeId directory_id, InodeId parent_id,
   directory.former_states.push_back(state);
 }
 
+void RecalledAncestors::add_file(InodeId file_id, InodeId parent_id,
+                                 const KernelAttributes& attributes, uint32_t acl_hash,
+                                 uint64_t sequence) {
+  File file{sequence, attributes.user_id, attributes.group_id, acl_hash,
+            static_cast<uint16_t>(attributes.mode)};
+  File& earlier = files_.try_emplace({file_id, parent_id}, file).first->second;
+  file.mode &= earlier.mode;
+  if (earlier.user_id != file.user_id) {
+    file.user_id = kNoUserId;
+  }
+  if (file.user_id == kNoUserId || earlier.group_id != file.group_id ||
+      earlier.acl_hash != file.acl_hash ||
+      (file.acl_hash != 0 && earlier.mode != attributes.mode)) {
+    file.mode &= S_IRWXU;
+    file.acl_hash = 0;
+  }
+  earlier = file;
+  directories_.erase(file_id);
+}
+
+void RecalledAncestors::add_local_change(InodeId inode_id, InodeId parent_id,
+                                         const proto::Access& access, uint64_t sequence) {
+  const KernelAttributes attributes{
+      .mode = access.mode(), .user_id = access.user_id(), .group_id = access.group_id()};
+  if (access.type() == proto::FILE_TYPE_DIRECTORY) {
+    record_acl(inode_id, access);
+    add_directory(inode_id, parent_id, attributes, sequence);
+  } else {
+    add_file(inode_id, parent_id, attributes, hash_acl(access), sequence);
+  }
+}
+
+void RecalledAncestors::track_callers(InodeId inode_id) {
+  for (const FormerState& state : list_former_states(inode_id)) {
+    uint64_t& sequence = directories_[inode_id].recall_sequence;
+    sequence = std::max(sequence, state.recall_sequence);
+  }
+}
+
 std::vector<RecalledAncestors::FormerState> RecalledAncestors::list_former_states(
     InodeId directory_id) const {
   const auto directory = directories_.find(directory_id);
-  return directory == directories_.end() ? std::vector<FormerState>()
-                                         : directory->second.former_states;
+  std::vector<FormerState> states = directory == directories_.end()
+                                        ? std::vector<FormerState>()
+                                        : directory->second.former_states;
+  for (auto entry = files_.lower_bound({directory_id, 0});
+       entry != files_.end() && entry->first.first == directory_id; ++entry) {
+    const File& file = entry->second;
+    states.push_back(
+        {.parent_id = entry->first.second,
+         .attributes = {.mode = file.mode, .user_id = file.user_id, .group_id = file.group_id},
+         .recall_sequence = file.recall_sequence,
+         .file_acl_hash = file.acl_hash});
+  }
+  return states;
 }
 
 void RecalledAncestors::record_idle_time(TimePoint time) {
   if (time >= idle_time_ + kMaxPreemptionDuration) {
     idle_time_ = time;
     expire_records(directories_);
+    expire_records(files_);
     expire_records(walks_);
   }
 }

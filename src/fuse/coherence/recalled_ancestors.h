@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <sys/types.h>
@@ -18,23 +19,27 @@
 
 namespace epochfs::fuse {
 
-// The directories whose permissions or parent another client may have changed after a path walk
-// that is still in progress had passed them. No request marks the start or the end of a walk, so
-// each caller counts as such a walk until it has been checked. Not thread-safe.
+// The directories whose permissions or parent may have changed after a path walk that is still in
+// progress had passed them, and the files that may have lost the name by which one has found them.
+// No request marks the start or the end of a walk, so each caller counts as such a walk until it
+// has been checked. Not thread-safe.
 class RecalledAncestors {
  public:
   // A thread id and a user id.
   using CallerId = std::pair<pid_t, uint32_t>;
 
-  // What a walk may have seen of a directory.
+  // What a walk may have seen of a directory or a file.
   struct FormerState {
     // A replaced ACL of which only the hash is known counts as open to all users.
     [[nodiscard]] proto::Access make_access(const proto::Access* current) const;
+    // Here such an ACL admits only the owner. The result has the type of `current`.
+    [[nodiscard]] proto::Access make_min_access(const proto::Access& current) const;
 
     InodeId parent_id = 0;  // 0 for the root.
     KernelAttributes attributes;
     std::string acl_value;         // Empty without an access ACL. Only the hash of a large one.
     uint64_t recall_sequence = 0;  // Of the last recall of this state.
+    uint32_t file_acl_hash = 0;    // A file has this instead of `acl_value`. See hash_acl.
   };
 
   // A call that was restarted. It then trusts no dentry, so its lookups show its whole walk.
@@ -55,16 +60,25 @@ class RecalledAncestors {
 
   // Reports the access ACL that the kernel uses for a directory, until forget_directory.
   void record_acl(InodeId directory_id, const proto::Access& access);
-  void forget_directory(InodeId directory_id) { acl_values_.erase(directory_id); }
+  // Also for a file. No walk uses an inode that the kernel has forgotten.
+  void forget_directory(InodeId directory_id);
 
   // Reports a recall of the access key of a directory, after the request with `sequence`.
   void add_directory(InodeId directory_id, InodeId parent_id, const KernelAttributes& attributes,
                      uint64_t sequence);
+  // The same for one parent of a file.
+  void add_file(InodeId file_id, InodeId parent_id, const KernelAttributes& attributes,
+                uint32_t acl_hash, uint64_t sequence);
+  // Reports that this mount is about to change `access`, or to remove the object from `parent_id`.
+  void add_local_change(InodeId inode_id, InodeId parent_id, const proto::Access& access,
+                        uint64_t sequence);
+  // Lets the methods below accept a file as their directory. Few files need that memory.
+  void track_callers(InodeId inode_id);
   [[nodiscard]] std::vector<FormerState> list_former_states(InodeId directory_id) const;
   // Reports that no request waits. A walk that starts before such a time ends soon after it, or
   // sends a request.
   void record_idle_time(TimePoint time);
-  [[nodiscard]] bool is_empty() const { return directories_.empty(); }
+  [[nodiscard]] bool is_empty() const { return directories_.empty() && files_.empty(); }
 
   // Reports a request beneath the directory, and returns whether it needs a check.
   [[nodiscard]] bool record_request(InodeId directory_id, CallerId caller_id,
@@ -96,7 +110,18 @@ class RecalledAncestors {
     bool precedes_sweep = false;
   };
 
+  // The permissions that all states of a file beneath one parent have granted.
+  struct File {
+    uint64_t recall_sequence = 0;
+    uint32_t user_id = 0;
+    uint32_t group_id = 0;
+    uint32_t acl_hash = 0;
+    uint16_t mode = 0;
+    bool precedes_sweep = false;
+  };
+
   absl::flat_hash_map<InodeId, Directory> directories_;
+  absl::btree_map<std::pair<InodeId, InodeId>, File> files_;  // By file id and parent id.
   absl::flat_hash_map<CallerId, Walk> walks_;
   absl::flat_hash_map<InodeId, std::string> acl_values_;
   TimePoint idle_time_;

@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <functional>
 
 #include "fuse/handlers/handlers.h"
 #include "model/access_comparison.h"
@@ -51,9 +53,65 @@ Result<bool> is_moved_out_of_reach(const FuseRequest& request, client::Operation
   return false;
 }
 
+bool may_have_gained_access(const Caller& caller, const proto::Access& former,
+                            const proto::Access& access) {
+  const auto is_gained = [&](uint32_t mask) {
+    if (!grants_to_more_users(access, former, mask) || caller.check_access(former, mask)) {
+      return false;
+    }
+    const Result<void> result = caller.check_access(access, mask);
+    return result || result.error().code != std::errc::permission_denied;
+  };
+  return (access.user_id() == caller.get_user_id() && former.user_id() != access.user_id()) ||
+         std::ranges::any_of(std::array<uint32_t, 3>{R_OK, W_OK, X_OK}, is_gained);
+}
+
+// Among several links, those without a dentry do not count. Their leases could take long.
+Result<bool> has_reachable_link(const FuseRequest& request, client::Operation& operation,
+                                InodeId inode_id, std::vector<InodeId> parent_ids,
+                                InodeId former_parent_id) {
+  if (parent_ids.size() > 1) {
+    const std::vector<InodeId> known_ids =
+        get_adapter(request.handle).get_coherence().get_inodes().list_parent_ids(inode_id);
+    std::erase_if(parent_ids,
+                  [&](InodeId id) { return !std::ranges::binary_search(known_ids, id); });
+  }
+  for (const InodeId parent_id : parent_ids) {
+    ASSIGN_OR_RETURN(const bool is_unreachable,
+                     is_moved_out_of_reach(request, operation, former_parent_id, parent_id));
+    if (!is_unreachable) {
+      return true;
+    }
+  }
+  return false;
+}
+
+Result<bool> has_departed(const FuseRequest& request, client::Operation& operation,
+                          InodeId inode_id, const RecalledAncestors::FormerState& former,
+                          bool includes_orphans) {
+  ASSIGN_OR_RETURN(const proto::Access* access, find_access(operation, inode_id));
+  if (access == nullptr || former.parent_id == 0 ||
+      std::ranges::count(access->parent_ids(), former.parent_id) != 0) {
+    return false;
+  }
+  if (may_have_gained_access(request.caller, former.make_min_access(*access), *access)) {
+    return true;
+  }
+  if (access->parent_ids().empty()) {
+    return includes_orphans;
+  }
+  return has_reachable_link(request, operation, inode_id,
+                            {access->parent_ids().begin(), access->parent_ids().end()},
+                            former.parent_id)
+      .map(std::logical_not());
+}
+
 Result<std::optional<ClosedAncestor>> find_closing_change(const FuseRequest& request,
                                                           client::Operation& operation,
                                                           const PassedAncestor& ancestor) {
+  if (ancestor.is_target) {
+    return ClosedAncestor{ancestor, /*is_moved=*/true};
+  }
   const InodeId ancestor_id = ancestor.ancestor_id;
   ASSIGN_OR_RETURN(const proto::Access* access, find_access(operation, ancestor_id));
   if (access == nullptr) {
@@ -111,6 +169,29 @@ std::vector<PassedAncestor> find_unchecked_ancestors(const FuseRequest& request,
     }
   }
   return ancestors;
+}
+
+Result<std::optional<PassedAncestor>> find_departed_object(const FuseRequest& request,
+                                                           client::Operation& operation,
+                                                           InodeId inode_id,
+                                                           bool includes_orphans) {
+  RecalledAncestors& recalled = get_recalled_ancestors(request);
+  if (request.is_replayed ||
+      inode_id == get_adapter(request.handle).get_coherence().get_root_id()) {
+    return std::nullopt;
+  }
+  for (const RecalledAncestors::FormerState& former : recalled.list_former_states(inode_id)) {
+    ASSIGN_OR_RETURN(const bool is_departed,
+                     has_departed(request, operation, inode_id, former, includes_orphans));
+    if (is_departed) {
+      recalled.track_callers(inode_id);
+      if (recalled.record_request(inode_id, get_caller_id(request), request.arrival_sequence)) {
+        return PassedAncestor{inode_id, inode_id, /*is_target=*/true};
+      }
+      break;
+    }
+  }
+  return std::nullopt;
 }
 
 Result<std::vector<ClosedAncestor>> find_closed_ancestors(

@@ -2,6 +2,7 @@
 
 #include <absl/types/span.h>
 
+#include <optional>
 #include <vector>
 
 #include "fuse/handlers/request_runner.h"
@@ -12,6 +13,7 @@ namespace epochfs::fuse {
 struct PassedAncestor {
   InodeId ancestor_id = 0;
   InodeId directory_id = 0;
+  bool is_target = false;  // Both ids are instead that of the object; see find_departed_object.
 };
 
 // One whose change may have ended the caller's right to pass it.
@@ -26,6 +28,12 @@ struct ClosedAncestor : PassedAncestor {
 // Includes `directory_ids` themselves.
 [[nodiscard]] std::vector<PassedAncestor> find_unchecked_ancestors(
     const FuseRequest& request, absl::Span<const InodeId> directory_ids);
+// Returns the object of the request if the caller may have found it by a name that it has lost,
+// and since then it has moved out of the caller's reach or admits more. Without
+// `includes_orphans`, only the latter counts for an object without a name.
+[[nodiscard]] Result<std::optional<PassedAncestor>> find_departed_object(
+    const FuseRequest& request, client::Operation& operation, InodeId inode_id,
+    bool includes_orphans);
 // Needs the lease on each of `ancestors`.
 [[nodiscard]] Result<std::vector<ClosedAncestor>> find_closed_ancestors(
     const FuseRequest& request, client::Operation& operation,

@@ -69,7 +69,9 @@ Result<void> recheck_entry(FuseRequest& request, client::Operation& operation,
 
 void enable_entry_rechecks(FuseRequest& request, client::Operation& operation) {
   operation.set_entry_check([&request, &operation](const client::ChangedEntry& entry) {
-    return recheck_entry(request, operation, entry);
+    return recheck_entry(request, operation, entry).map([&] {
+      record_entry_change(request, entry);
+    });
   });
 }
 
@@ -150,9 +152,7 @@ void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, c
         RETURN_IF_ERROR(recheck_access(request, operation, entry.parent_id, W_OK | X_OK));
         RETURN_IF_ERROR(recheck_link_source(request, operation, inode_id));
         Coherence& coherence = get_adapter(request.handle).get_coherence();
-        std::vector<InodeId> parent_ids = coherence.get_inodes().list_parent_ids(inode_id);
-        parent_ids.push_back(entry.parent_id);
-        RETURN_IF_ERROR(recheck_paths(request, operation, parent_ids));
+        RETURN_IF_ERROR(recheck_link_paths(request, operation, inode_id, entry.parent_id));
         RETURN_IF_ERROR(coherence.get_replies().follow_lookups(request, operation, inode_id));
         RETURN_IF_ERROR(coherence.get_attributes().confirm_size(request, operation, inode_id));
         ASSIGN_OR_RETURN(const client::InodeView child,

@@ -1,19 +1,20 @@
 #include "fuse/handlers/path_rechecks.h"
 
 #include <absl/strings/str_split.h>
-#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 #include <functional>
+#include <iterator>
 #include <vector>
 
 #include "base/probe.h"
 #include "fuse/handlers/closed_ancestors.h"
 #include "fuse/handlers/handlers.h"
-#include "fuse/process/attribute_calls.h"
-#include "fuse/process/call_registers.h"
+#include "fuse/process/path_calls.h"
+#include "model/access_comparison.h"
+#include "model/posix_acl.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -120,34 +121,38 @@ bool was_searchable_during_wait(const FuseRequest& request, const PassedAncestor
       });
 }
 
-// Whether the kernel restarts the call of `request`.
-Result<bool> is_restartable(FuseRequest& request, const std::vector<PassedAncestor>& ancestors) {
+bool is_kernel_directory(const FuseRequest& request, InodeId inode_id) {
+  const KernelInode* inode = get_coherence(request).get_inodes().find_inode(inode_id);
+  return inode != nullptr && inode->is_directory;
+}
+
+// Returns those of `ancestors` for which the request on `inode_id` may fail with ESTALE.
+Result<std::vector<PassedAncestor>> select_ancestors_of_call(
+    FuseRequest& request, InodeId inode_id, std::vector<PassedAncestor> ancestors) {
   // A real root passes the closed ancestor again, and must not restart twice for one closing.
   if (request.caller.is_root() && !request.caller.is_inspectable() &&
       std::ranges::none_of(ancestors,
                            std::bind_front(was_searchable_during_wait, std::cref(request)))) {
-    return false;
+    return std::vector<PassedAncestor>();
   }
   if (request.is_truncation) {
-    return true;  // ftruncate names its file handle.
+    return ancestors;  // ftruncate names its file handle.
   }
-  Coherence& coherence = get_coherence(request);
-  ASSIGN_OR_RETURN(const SystemCall call, coherence.get_requests().read_system_call(request));
-  if (call.kind == SystemCallKind::kUnknown) {
-    // A security module forbids the trace. The call may have no path, so only a race fails it.
-    return std::ranges::any_of(ancestors,
-                               std::bind_front(has_waited_during_recall, std::cref(request)));
-  }
-  if (call.is_stat) {  // An fstat can have the number of a stat.
-    ASSIGN_OR_RETURN(const std::vector<std::string> paths,
-                     coherence.get_requests().read_paths(request, call));
-    return !paths.empty() && !paths.front().empty();
-  }
-  constexpr auto kAttributeReadNumbers =
-      std::to_array<int64_t>({SYS_getxattr, SYS_lgetxattr, SYS_listxattr, SYS_llistxattr});
-  const std::optional<CallRegisters> registers = parse_call_registers(call.registers);
-  return call.is_lock_free || parse_call_target(call.registers) == CallTarget::kPath ||
-         (registers && std::ranges::count(kAttributeReadNumbers, registers->number) != 0);
+  ASSIGN_OR_RETURN(const SystemCall call,
+                   get_coherence(request).get_requests().read_system_call(request));
+  // If a security module forbids the trace, the call may have no path, so only a race fails it.
+  const PathUse use =
+      call.kind == SystemCallKind::kUnknown
+          ? PathUse::kUnrestartable
+          : classify_path_use(call, inode_id, is_kernel_directory(request, inode_id));
+  std::erase_if(ancestors, [&](const PassedAncestor& ancestor) {
+    if (use == PathUse::kUnrestartable) {
+      return !has_waited_during_recall(request, ancestor) &&
+             (ancestor.is_target || call.kind != SystemCallKind::kPathWalk);
+    }
+    return use != PathUse::kRestartable;
+  });
+  return ancestors;
 }
 
 // Whether the LOOKUP may only revalidate a dentry. One that finds another object is followed by a
@@ -166,18 +171,41 @@ void record_check(const FuseRequest& request, InodeId ancestor_id) {
       get_adapter(request.handle).get_runner().get_last_held_sequence());
 }
 
-std::vector<PassedAncestor> find_object_ancestors(const FuseRequest& request, InodeId inode_id) {
+Result<std::vector<PassedAncestor>> find_object_ancestors(const FuseRequest& request,
+                                                          client::Operation& operation,
+                                                          InodeId inode_id,
+                                                          bool includes_orphans = false) {
   if (get_recalled_ancestors(request).is_empty()) {
-    return {};
+    return std::vector<PassedAncestor>();
   }
-  InodeTable& inodes = get_coherence(request).get_inodes();
-  const KernelInode* inode = inodes.find_inode(inode_id);
   std::vector<PassedAncestor> ancestors = find_unchecked_ancestors(
-      request, inode != nullptr && inode->is_directory ? std::vector{inode_id}
-                                                       : inodes.list_parent_ids(inode_id));
+      request, is_kernel_directory(request, inode_id)
+                   ? std::vector{inode_id}
+                   : get_coherence(request).get_inodes().list_parent_ids(inode_id));
   std::erase_if(ancestors,
                 [=](const PassedAncestor& passed) { return passed.ancestor_id == inode_id; });
+  ASSIGN_OR_RETURN(const std::optional<PassedAncestor> object,
+                   find_departed_object(request, operation, inode_id, includes_orphans));
+  if (object) {
+    ancestors.push_back(*object);
+  }
   return ancestors;
+}
+
+bool has_lost_parent(const FuseRequest& request, const client::InodeView& inode) {
+  return std::ranges::any_of(get_recalled_ancestors(request).list_former_states(inode.inode_id),
+                             [&](const RecalledAncestors::FormerState& former) {
+                               return std::ranges::count(inode.access->parent_ids(),
+                                                         former.parent_id) == 0;
+                             });
+}
+
+proto::Access apply_permission_changes(proto::Access access,
+                                       const client::AttributeChanges& changes) {
+  access.set_mode(changes.mode.value_or(access.mode()));
+  access.set_user_id(changes.user_id.value_or(access.user_id()));
+  access.set_group_id(changes.group_id.value_or(access.group_id()));
+  return access;
 }
 
 Result<void> recheck_ancestors(FuseRequest& request, client::Operation& operation,
@@ -239,7 +267,17 @@ Result<void> recheck_open(FuseRequest& request, client::Operation& operation, In
                           uint32_t mask) {
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
   RETURN_IF_ERROR(check_changed_access(request, inode_id, *access, mask));
-  return recheck_ancestors(request, operation, find_object_ancestors(request, inode_id));
+  ASSIGN_OR_RETURN(const std::vector<PassedAncestor> ancestors,
+                   find_object_ancestors(request, operation, inode_id));
+  return recheck_ancestors(request, operation, ancestors);
+}
+
+Result<void> recheck_link_paths(FuseRequest& request, client::Operation& operation,
+                                InodeId inode_id, InodeId parent_id) {
+  ASSIGN_OR_RETURN(std::vector<PassedAncestor> ancestors,
+                   find_object_ancestors(request, operation, inode_id));
+  std::ranges::copy(find_unchecked_ancestors(request, {parent_id}), std::back_inserter(ancestors));
+  return recheck_ancestors(request, operation, ancestors);
 }
 
 bool has_unchecked_path(const FuseRequest& request, InodeId directory_id) {
@@ -248,16 +286,15 @@ bool has_unchecked_path(const FuseRequest& request, InodeId directory_id) {
 }
 
 Result<void> recheck_object_path(FuseRequest& request, client::Operation& operation,
-                                 InodeId inode_id) {
-  const std::vector<PassedAncestor> ancestors = find_object_ancestors(request, inode_id);
-  if (ancestors.empty() || get_coherence(request).get_requests().is_own_request(request)) {
+                                 InodeId inode_id, bool returns_value) {
+  if (get_recalled_ancestors(request).is_empty() ||
+      get_coherence(request).get_requests().is_own_request(request)) {
     return {};
   }
-  if (!request.caller.may_search_all_directories()) {
-    ASSIGN_OR_RETURN(const bool may_restart, is_restartable(request, ancestors));
-    if (!may_restart) {
-      return {};
-    }
+  ASSIGN_OR_RETURN(std::vector<PassedAncestor> ancestors,
+                   find_object_ancestors(request, operation, inode_id, returns_value));
+  if (!ancestors.empty() && !request.caller.may_search_all_directories()) {
+    ASSIGN_OR_RETURN(ancestors, select_ancestors_of_call(request, inode_id, std::move(ancestors)));
   }
   return recheck_ancestors(request, operation, ancestors);
 }
@@ -305,17 +342,42 @@ void record_lookup_step(const FuseRequest& request, InodeId parent_id, std::stri
     recalled.add_walk(get_caller_id(request)).replaced_key =
         Key{parent_id, get_entry_position(name)};
   }
+  if (has_lost_parent(request, *child)) {
+    recalled.track_callers(child->inode_id);
+  }
   record_check(request, child->inode_id);
 }
 
 void record_permission_step(const FuseRequest& request, const client::InodeView& inode) {
-  const RecalledAncestors& recalled = get_recalled_ancestors(request);
-  const auto has_same_parent = [&](const RecalledAncestors::FormerState& former) {
-    return std::ranges::count(inode.access->parent_ids(), former.parent_id) != 0;
-  };
-  if (!recalled.is_empty() &&
-      std::ranges::all_of(recalled.list_former_states(inode.inode_id), has_same_parent)) {
+  if (!get_recalled_ancestors(request).is_empty() && !has_lost_parent(request, inode)) {
     record_check(request, inode.inode_id);
+  }
+}
+
+Result<void> record_attribute_change(const FuseRequest& request, client::Operation& operation,
+                                     InodeId inode_id, const client::AttributeChanges& changes) {
+  const bool changes_acl =
+      changes.extended_attribute && changes.extended_attribute->name == kAccessAclName;
+  if (request.is_replayed || !is_kernel_directory(request, inode_id) ||
+      (!changes_acl && !changes.mode && !changes.user_id && !changes.group_id)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+  if (changes_acl ||
+      grants_to_more_users(*access, apply_permission_changes(*access, changes), X_OK)) {
+    get_recalled_ancestors(request).add_local_change(
+        inode_id, access->parent_ids().empty() ? 0 : access->parent_ids(0), *access,
+        get_coherence(request).get_requests().get_last_sequence());
+  }
+  return {};
+}
+
+void record_entry_change(const FuseRequest& request, const client::ChangedEntry& entry) {
+  if (entry.child && entry.new_parent_id != entry.parent_id &&
+      (entry.new_parent_id != 0 || entry.child->access->type() != proto::FILE_TYPE_DIRECTORY)) {
+    get_recalled_ancestors(request).add_local_change(
+        entry.child->inode_id, entry.parent_id, *entry.child->access,
+        get_coherence(request).get_requests().get_last_sequence());
   }
 }
 

@@ -8,9 +8,10 @@
 #include "fuse/handlers/request_runner.h"
 
 // The kernel checks each directory of a path once, and the walk can then wait for leases while
-// another client closes or moves that directory. A request does not show whether its walk has
+// any process closes or moves that directory. A request does not show whether its walk has
 // passed an ancestor or has started beneath it. So if an ancestor has been closed to the caller, or
 // moved beneath a closed directory, the request fails with ESTALE, and the kernel walks again.
+// So it does if the object itself has lost a name, and is now out of reach or admits more.
 
 namespace epochfs::fuse {
 
@@ -31,11 +32,21 @@ void record_lookup_step(const FuseRequest& request, InodeId parent_id, std::stri
 void record_permission_step(const FuseRequest& request, const client::InodeView& inode);
 // Whether the walk to `directory_id` may have passed a directory that was recalled since.
 [[nodiscard]] bool has_unchecked_path(const FuseRequest& request, InodeId directory_id);
-// For a request on an inode that may instead come from a descriptor.
+// For a request on an inode that may instead come from a descriptor. With `returns_value`, an
+// unlinked object counts as out of reach.
 [[nodiscard]] Result<void> recheck_object_path(FuseRequest& request, client::Operation& operation,
-                                               InodeId inode_id);
+                                               InodeId inode_id, bool returns_value = false);
+// For a LINK.
+[[nodiscard]] Result<void> recheck_link_paths(FuseRequest& request, client::Operation& operation,
+                                              InodeId inode_id, InodeId parent_id);
 // For a LOOKUP.
 [[nodiscard]] Result<void> recheck_lookup_path(FuseRequest& request, client::Operation& operation,
                                                InodeId parent_id, std::string_view name);
+
+// Each must precede the mutation, in every attempt. No recall reports a change of this mount.
+[[nodiscard]] Result<void> record_attribute_change(const FuseRequest& request,
+                                                   client::Operation& operation, InodeId inode_id,
+                                                   const client::AttributeChanges& changes);
+void record_entry_change(const FuseRequest& request, const client::ChangedEntry& entry);
 
 }  // namespace epochfs::fuse
