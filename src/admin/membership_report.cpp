@@ -197,6 +197,12 @@ std::string format_warnings(const Json& report) {
                           format_value(server["id"]), format_value(report["format_version"]));
     }
   }
+  if (report["min_peer_format_version"] < report["format_version"]) {
+    text +=
+        "\nThe upgrade is not finalized, so mounts of older releases are admitted with weaker "
+        "permission checks.\nUpgrade all edges and mounts, and run `epochfs admin "
+        "finalize-upgrade`.\n";
+  }
   if (!report["edges"].empty() && std::ranges::any_of(report["shards"], [](const Json& shard) {
         return shard["state"] == "leaderless";
       })) {

@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <thread>
 
+#include "admin/eviction.h"
 #include "model/cluster_map.h"
 #include "proto/message.pb.h"
 
@@ -13,6 +14,7 @@ namespace {
 constexpr Duration kDistributionTimeout = std::chrono::seconds(30);
 constexpr Duration kProbeTimeout = std::chrono::seconds(3);
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kSessionPollInterval = std::chrono::milliseconds(200);
 
 // Asks the leader of the root shard, because the map of another server may be outdated.
 Result<std::vector<std::string>> list_member_addresses(AdminConnection& connection) {
@@ -20,6 +22,28 @@ Result<std::vector<std::string>> list_member_addresses(AdminConnection& connecti
   request.mutable_membership_request();
   ASSIGN_OR_RETURN(const proto::Message reply, connection.call_shard(kRootShardId, request));
   return list_unremoved_server_addresses(reply.membership_status().cluster_map());
+}
+
+// No request renews such a session, so it is active for at most one lease per leader of its shard.
+Result<void> wait_for_revoked_sessions(AdminConnection& connection) {
+  const auto is_pending = [](const proto::SessionSummary& session) {
+    return session.is_revoked() && session.state().phase() == proto::SESSION_PHASE_ACTIVE;
+  };
+  auto deadline = std::chrono::steady_clock::now() + kDistributionTimeout;
+  for (;; std::this_thread::sleep_for(kSessionPollInterval)) {
+    ASSIGN_OR_RETURN(const SessionList list, list_sessions(connection));
+    if (list.unanswered_shard_ids.empty()) {
+      if (std::ranges::none_of(list.sessions, is_pending)) {
+        return {};
+      }
+      deadline = std::chrono::steady_clock::now() + kDistributionTimeout;
+    } else if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(std::errc::timed_out,
+                        "the revocation is stored, but shard_id={} does not report whether its "
+                        "sessions have ended; repeat the command",
+                        list.unanswered_shard_ids.front());
+    }
+  }
 }
 
 }  // namespace
@@ -73,7 +97,7 @@ Result<void> wait_for_revocation(AdminConnection& connection, uint64_t credentia
       }
     }
   }
-  return {};
+  return wait_for_revoked_sessions(connection);
 }
 
 Result<void> repeat_server_revocations(AdminConnection& connection,

@@ -15,7 +15,8 @@ namespace epochfs::admin {
 [[nodiscard]] Result<std::set<uint64_t>> send_revocations(AdminConnection& connection,
                                                           const std::set<uint64_t>& credential_ids);
 
-// Returns once each server that answers has stored the revocation.
+// Returns once each server that answers has stored the revocation, and no session of a revoked
+// credential is active.
 [[nodiscard]] Result<void> wait_for_revocation(AdminConnection& connection, uint64_t credential_id);
 
 // Revokes those of `credential_ids` that pass check_no_server_uses. Fails if any does not.

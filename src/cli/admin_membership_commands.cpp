@@ -205,14 +205,16 @@ Result<void> declare_lost(admin::AdminConnection& connection, const MembershipOp
 
 Result<void> finalize_upgrade(admin::AdminConnection& connection,
                               const MembershipOptions& /*options*/) {
+  // A leader of an older release would finalize the upgrade to its own version.
   proto::Message request;
-  request.mutable_finalize_upgrade();
-  const Result<proto::Message> reply = connection.call_shard(kRootShardId, std::move(request));
-  if (!reply && reply.error().code == std::errc::invalid_argument) {
-    return make_error(std::errc::protocol_not_supported,
-                      "the leader of shard 0 runs an older release; upgrade all servers first");
+  request.mutable_format_version_request()->set_min_format_version(kLatestFormatVersion);
+  ASSIGN_OR_RETURN(const proto::Message reply, connection.call_shard(kRootShardId, request));
+  if (!reply.format_version_reply().has_cluster_map()) {
+    return make_error(std::errc::device_or_resource_busy, "{}",
+                      reply.format_version_reply().wait_reason());
   }
-  RETURN_IF_ERROR(reply);
+  request.mutable_finalize_upgrade();
+  RETURN_IF_ERROR(connection.call_shard(kRootShardId, std::move(request)));
   fmt::print("The upgrade is final. Mounts and edges of older releases are refused.\n");
   return {};
 }

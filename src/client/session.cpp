@@ -95,6 +95,12 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
             office_cache.set_node_addresses(list_edge_addresses(map, context.options.site_name));
             on_newer_map(map);
           },
+      .on_revocations =
+          [this, on_revoked = environment.on_credential_revoked] {
+            if (link->get_revocations().is_revoked(credential.credential_id())) {
+              on_revoked();
+            }
+          },
   });
   office_cache.set_node_addresses(
       list_edge_addresses(opened.cluster_map, context.options.site_name));

@@ -54,6 +54,7 @@ struct SessionEnvironment {
   RecallHandler::DeferralPredicate should_defer_recall;
   std::function<void(const proto::SessionState&)> on_inactive;
   std::function<void(const std::string& reason)> on_epoch_rejected;
+  Task on_credential_revoked;
   std::function<void(const proto::ClusterMap&)> on_newer_map;
   std::function<void(InodeId, Task)> run_after_pending_unlocks;  // See ClientCallbacks.
   std::function<bool(uint64_t)> is_process_waiting;              // The same.

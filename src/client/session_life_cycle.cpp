@@ -273,6 +273,11 @@ SessionEnvironment SessionLifeCycle::make_environment() {
             is_epoch_rejected_ = true;
             close_session("an epoch was rejected: " + reason);
           },
+      .on_credential_revoked =
+          [this] {
+            runtime_.post_task(session_lifetime_.guard_callback(
+                [this] { close_session("its credential was revoked"); }));
+          },
       .on_newer_map =
           [this](const proto::ClusterMap& map) {
             cluster_map_ = map;

@@ -18,9 +18,9 @@ inline constexpr uint32_t kMaxShardCount = 1024;
 inline constexpr uint32_t kMaxEdgesPerSite = 9;
 inline constexpr size_t kMaxClusterNameLength = 63;
 // The newest version of the stored formats that this program reads and writes.
-inline constexpr uint32_t kLatestFormatVersion = 4;
-// That of the previous release. No process of an older one is admitted.
-inline constexpr uint32_t kPreviousFormatVersion = kLatestFormatVersion - 1;
+inline constexpr uint32_t kLatestFormatVersion = 5;
+// That of 0.3.0, the oldest release that runs beside this one. No older process is admitted.
+inline constexpr uint32_t kPreviousFormatVersion = 3;
 
 [[nodiscard]] inline uint32_t get_format_version(const proto::ClusterMap& map) {
   return std::max(map.format_version(), 1U);

@@ -166,11 +166,10 @@ bool CredentialRights::has_permissions(const proto::Access& access,
     return true;
   }
   const auto is_granted = [&](uint32_t user_id) {
-    // A process may drop its groups, and then gets the bits for others.
-    return is_access_granted(
-               access, user_id, [](uint32_t) { return false; }, permission_bits) ||
-           is_access_granted(access, user_id, std::bind_front(&CredentialRights::has_group, this),
-                             permission_bits);
+    return is_access_granted(access, user_id, std::bind_front(&CredentialRights::has_group, this),
+                             permission_bits) ||
+           (!credential_.enforces_group_denials() &&
+            is_access_granted(access, user_id, [](uint32_t) { return false; }, permission_bits));
   };
   const auto& user_ids = credential_.user_ids();
   // Only an ACL distinguishes between users who are not the owner.

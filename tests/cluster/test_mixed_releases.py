@@ -15,7 +15,7 @@ from test_upgrade import Workload
 pytestmark = needs_root
 
 
-LATEST_FORMAT_VERSION = 4
+LATEST_FORMAT_VERSION = 5
 FORMAT_VERSIONS = {"0.3.0": 3, "0.4.0": 4}
 
 

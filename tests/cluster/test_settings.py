@@ -47,4 +47,4 @@ def test_new_cluster_adopts_the_latest_format_version(start_cluster):
         path = cluster.directory / "data" / name / "cluster-map"
         wait_until(path.exists)
         # A server can store a map of version 1 before all have reported their versions.
-        wait_until(lambda: path.read_bytes().splitlines()[1] == b"epochfs cluster map version 4")
+        wait_until(lambda: path.read_bytes().splitlines()[1] == b"epochfs cluster map version 5")

@@ -86,5 +86,16 @@ TEST_F(MixedReleases, OutdatedServerNeitherFollowsNorLeads) {
   EXPECT_THAT(report.healthy_server_ids(), testing::UnorderedElementsAre(0, 2));
 }
 
+TEST(NewCluster, StartsFinalizedWithoutAReportFromEveryServer) {
+  SimulatedCluster cluster({.edge_count = 0, .format_version = 0});
+  cluster.get_network().set_message_filter([](const auto&, const auto&, proto::Message& message) {
+    return !message.has_server_report();
+  });
+  EXPECT_TRUE(cluster.add_client().create_file("/file"));
+  const proto::ClusterMap map = cluster.change_membership({}).value().cluster_map();
+  EXPECT_EQ(get_format_version(map), kLatestFormatVersion);
+  EXPECT_EQ(get_min_peer_format_version(map), kLatestFormatVersion);
+}
+
 }  // namespace
 }  // namespace epochfs

@@ -124,16 +124,6 @@ void FaultInjector::restart_surviving_servers() {
   }
 }
 
-void FaultInjector::restart_lost_servers() {
-  loss_declarer_.stop_declarations();
-  for (const std::string& address : std::exchange(lost_addresses_, {})) {
-    TRACE_SIMULATION(spdlog::level::debug, world_, "{} restarts with an empty disk", address);
-    SimulatedHost& host = *hosts_.at(address);
-    host.replace_disk({});
-    host.restart_host();
-  }
-}
-
 void FaultInjector::register_hosts() {
   const auto register_group = [this](const std::vector<SimulatedHost*>& hosts, size_t copy_count) {
     const size_t first_index = random_.draw_below(hosts.size());

@@ -35,8 +35,6 @@ class FaultInjector {
   void stop_faults();
   // Restarts all servers but the lost ones at once, and declares no server lost from then on.
   void restart_surviving_servers();
-  // Starts each lost server with an empty disk. It then no longer counts as lost.
-  void restart_lost_servers();
   // When stop_faults is due. A long outage postpones it beyond the scenario's duration.
   [[nodiscard]] Duration get_end_time() const { return end_time_; }
   [[nodiscard]] bool has_lost_servers() const { return !lost_addresses_.empty(); }

@@ -181,24 +181,12 @@ class Simulation {
     return wait_until_space_is_free(cluster_, root_cost_, liveness_timeout_);
   }
 
-  // A new cluster opens no session until each server has reported its release or is removed.
-  [[nodiscard]] bool awaits_report_of_lost_server(const client::ClientStatus& status) const {
-    return injector_.has_lost_servers() && scenario_.cluster.format_version == 0 &&
-           recording_.session_ids.empty() &&
-           status.connection_error.starts_with(
-               fmt::format("format_version={} waits for server_ids=", kPreviousFormatVersion));
-  }
-
   Result<void> wait_until_clients_are_idle() {
     for (WorkloadClient& client : clients_) {
-      while (
-          !world_.run_until([&] { return !client.has_pending_operation(); }, liveness_timeout_)) {
-        const client::ClientStatus status = client.get_test_client().get_status();
-        if (!awaits_report_of_lost_server(status)) {
-          return make_violation("an operation of {} is stuck: {}",
-                                client.get_test_client().get_address(), describe_status(status));
-        }
-        injector_.restart_lost_servers();
+      if (!world_.run_until([&] { return !client.has_pending_operation(); }, liveness_timeout_)) {
+        return make_violation("an operation of {} is stuck: {}",
+                              client.get_test_client().get_address(),
+                              describe_status(client.get_test_client().get_status()));
       }
     }
     return {};

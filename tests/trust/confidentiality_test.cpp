@@ -155,6 +155,34 @@ TEST_P(HiddenSubtree, KeepsAnUnlinkedFileOnlyForThoseWhoHaveItOpen) {
 
 class Confidentiality : public testing::Test, protected TrustCluster {};
 
+TEST_F(Confidentiality, TheServersEnforceADenialByGroup) {
+  commit_file(0, "/file", 0606, make_content(kMiB));
+  commit_directory(0, "/directory", 0707);
+  commit_file(0, "/directory/file", 0666);
+  for (const char* path : {"/file", "/directory"}) {
+    ASSERT_OK(administrators[0]->set_attributes(path, {.group_id = kGroupId}));
+  }
+  TestClient& user = add_unchecked_user();
+  EXPECT_THAT(user.read_file("/file"), FailsWith(kEacces));
+  EXPECT_THAT(user.read_file("/directory/file"), FailsWith(kEacces));
+  EXPECT_THAT(user.write_file("/file", 2 * kMiB, "changed"), FailsWith(kEacces));
+}
+
+TEST_F(Confidentiality, ADenialByGroupRejectsNoEpochOfFormatVersion4) {
+  commit_file(0, "/file", 0606, "old");
+  ASSERT_OK(administrators[0]->set_attributes("/file", {.group_id = kGroupId}));
+  cluster.get_network().set_message_filter([](const auto&, const auto&, proto::Message& message) {
+    if (message.has_open_session()) {
+      message.mutable_open_session()->set_max_format_version(4);
+    }
+    return true;
+  });
+  TestClient& user = add_user();
+  ASSERT_OK(user.write_file("/file", 0, "new"));
+  ASSERT_OK(user.flush_mutations());
+  EXPECT_EQ(administrators[0]->read_file("/file"), "new");
+}
+
 TEST_F(Confidentiality, APrivateFileShowsItsAttributesButNoDataOrAttributeValues) {
   commit_directory(0, "/shared", 0777);
   commit_file(1, "/shared/small", 0600);

@@ -325,6 +325,15 @@ std::string make_large_acl(uint32_t first_user_id) {
   return acl;
 }
 
+TEST_F(ReachedObject, IsDeniedAfterAnUnlinkBeneathADirectoryThatExcludesItsGroup) {
+  commit_directory(0, "/a", 0755);
+  commit_file(0, "/a/file", 0644);
+  const InodeId file_id = open_file("/a/file");
+  ASSERT_OK(owner.set_attributes("/a", {.mode = 0705, .group_id = kGroupId}));
+  ASSERT_OK(owner.unlink_file("/a/file"));
+  EXPECT_THAT(read_by_id(user, file_id), FailsWith(kEacces));
+}
+
 class OrphanBeneathLargeAcls : public ReachedObject {
  protected:
   // Returns the path of the lowest directory.

@@ -56,12 +56,47 @@ TEST_F(Revocation, EndsALiveSessionAndKeepsWhatItSaved) {
   ASSERT_OK(user.write_file("/open/file", 0, "saved"));
   ASSERT_OK(user.save_mutations());
   ASSERT_GT(user.get_status().saved_sequence, user.get_status().committed_sequence);
+  // An edge that receives an epoch before the revocation saves it.
+  cluster.get_network().set_message_filter(
+      [this](const SimulatedProcess& sender, const auto&, proto::Message& message) {
+        return &sender != &user.get_process() || !message.has_edge_append();
+      });
   ASSERT_OK(user.write_file("/open/file", 5, ", then lost"));
   revoke_user();
   cluster.run_for(5s);
   EXPECT_THAT(user.read_file("/open/file"), FailsWith(kEacces));
   EXPECT_THAT(user.save_mutations(), FailsWith(std::errc::io_error));
   EXPECT_EQ(owner.read_file("/open/file"), "saved");
+}
+
+TEST_F(Revocation, KeepsTheLeasesOfACutClientUntilItsLeaseEnds) {
+  commit_file(0, "/open/report", 0644);
+  ASSERT_EQ(user.read_file("/open/report"), "secret");
+  cluster.isolate_host(user.get_address());
+  revoke_user();
+  ASSERT_OK(owner.set_attributes("/open/report", {.mode = 0600}));
+  EXPECT_FALSE(user.get_status().is_lease_valid);
+}
+
+TEST_F(Revocation, MakesAConnectedClientCloseItsSessionAtOnce) {
+  revoke_user();
+  cluster.run_for(1s);
+  EXPECT_EQ(user.get_status().session_id, 0);
+}
+
+TEST_F(Revocation, RenewsAndServesNoClientThatIgnoresIt) {
+  commit_file(0, "/open/report", 0644);
+  ASSERT_OK(owner.set_attributes("/open/report", {.mode = 0666}));
+  cluster.get_network().set_message_filter(
+      [this](const auto&, const SimulatedProcess& receiver, proto::Message& message) {
+        if (&receiver == &user.get_process() && message.has_revocations()) {
+          message.mutable_revocations()->Clear();
+        }
+        return true;
+      });
+  revoke_user();
+  ASSERT_OK(owner.write_file("/open/report", 0, "later"));
+  EXPECT_THAT(user.read_file("/open/report"), FailsWith(kEacces));
 }
 
 TEST_F(Revocation, IsEnforcedByEveryShardAfterARestartOfTheCluster) {

@@ -283,6 +283,9 @@ void ShardLink::receive_message(proto::Message message) {
   }
   if (message.has_revocations()) {
     revocations_.add_revocations(message.revocations());
+    if (handlers_.on_revocations) {
+      handlers_.on_revocations();
+    }
   }
   if (message.has_not_leader()) {
     adopt_cluster_map(message.not_leader().cluster_map());

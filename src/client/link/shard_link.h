@@ -55,6 +55,7 @@ class ShardLink {
     // Receives the replies that report an inactive session, in place of the request's handler.
     std::function<void(const proto::SessionState&)> on_session_inactive;
     std::function<void(const proto::ClusterMap&)> on_newer_map;
+    Task on_revocations;  // Follows each list of revoked credentials.
   };
 
   ShardLink(Runtime& runtime, ShardLinkOptions options);

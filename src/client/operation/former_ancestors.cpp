@@ -15,15 +15,14 @@
 namespace epochfs::client {
 namespace {
 
-// A process may drop its groups, so only an entry for its user can deny what others may do.
+// Ignores the owner, whose credential has every permission.
 bool is_searchable_by_all(const proto::Access& access) {
-  if ((access.mode() & S_IXOTH) == 0) {
+  if ((access.mode() & (S_IXGRP | S_IXOTH)) != (S_IXGRP | S_IXOTH)) {
     return false;
   }
   const std::optional<PosixAcl> acl = PosixAcl::find_in(access);
-  return !acl || std::ranges::all_of(acl->get_entries(), [&](const AclEntry& entry) {
-    return entry.tag != ACL_USER ||
-           ((entry.permission_bits & ACL_EXECUTE) != 0 && (access.mode() & S_IXGRP) != 0);
+  return !acl || std::ranges::all_of(acl->get_entries(), [](const AclEntry& entry) {
+    return entry.tag == ACL_USER_OBJ || (entry.permission_bits & ACL_EXECUTE) != 0;
   });
 }
 
@@ -47,8 +46,12 @@ SearchIds get_search_ids(const proto::Access& access) {
     const bool is_granted = has_group_bit && (entry.permission_bits & ACL_EXECUTE) != 0;
     if (entry.tag == ACL_USER && entry.id != access.user_id()) {
       (is_granted ? ids.user_ids : ids.denied_user_ids).insert(entry.id);
-    } else if (is_granted && (entry.tag == ACL_GROUP || entry.tag == ACL_GROUP_OBJ)) {
-      ids.group_ids.insert(entry.tag == ACL_GROUP ? entry.id : access.group_id());
+    } else if (entry.tag == ACL_GROUP || entry.tag == ACL_GROUP_OBJ) {
+      if (is_granted) {
+        ids.group_ids.insert(entry.tag == ACL_GROUP ? entry.id : access.group_id());
+      } else {
+        ids.admits_others = false;  // Any user may be in that group.
+      }
     }
   }
   return ids;

@@ -97,16 +97,22 @@ void ActiveSession::renew_lease(const proto::RenewSessionRequest& request,
     reply.mutable_session_state()->set_server_time_ns(
         session_.leader.get_runtime().get_wall_time_ns());
     send_reply_after_commit(session_.leader, requester, std::move(reply));
-  } else if (refused_renewers_.size() < kMaxRefusedRenewalCount) {
-    refused_renewers_[requester.get_request_id()].add_requester(requester);
-  } else {
-    requester.close_connection();
+  } else if (!answer_after_deactivation(requester)) {
     return;
   }
   latest_renewer_ = requester;
   for (auto& [recall_id, message] : std::exchange(undelivered_notifications_, {})) {
     requester.send_notification(std::move(message));
   }
+}
+
+bool ActiveSession::answer_after_deactivation(const Requester& requester) {
+  if (refused_renewers_.size() >= kMaxRefusedRenewalCount) {
+    requester.close_connection();
+    return false;
+  }
+  refused_renewers_[requester.get_request_id()].add_requester(requester);
+  return true;
 }
 
 void ActiveSession::forward_notification(const proto::ShardNotification& notification) {

@@ -32,6 +32,10 @@ class ActiveSession {
     relay_.handle_request(std::move(request), requester);
   }
   void forward_notification(const proto::ShardNotification& notification);
+  // Ignores the request, and leaves it to answer_all_requests. Returns false if too many wait, and
+  // then closes the connection.
+  bool answer_after_deactivation(const Requester& requester);
+  [[nodiscard]] const Requester& get_latest_renewer() const { return latest_renewer_; }
   // Answers every waiting request with the session's state. Only destruction may follow.
   void answer_all_requests();
 

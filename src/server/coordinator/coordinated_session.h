@@ -21,6 +21,8 @@ class CoordinatedSession {
 
   [[nodiscard]] const proto::SessionRecord& get_record() const { return session_.record; }
   [[nodiscard]] const Outbox& get_outbox() const { return outbox_; }
+  // Requires phase ACTIVE.
+  [[nodiscard]] ActiveSession& get_active_session() { return *active_; }
 
   // Call it at once if an earlier leader opened the session.
   void extend_first_timeout() {
@@ -36,10 +38,10 @@ class CoordinatedSession {
   // See EvictionRequest. Both are idempotent. The latter may destroy this object.
   Result<void> evict_session();
   void release_edge_logs();
-  // Ends an active session, after it has recovered the epochs on its edges.
-  void expire_session();
 
  private:
+  // Ends an active session, after it has recovered the epochs on its edges.
+  void expire_session();
   void close_session(const proto::CloseSessionRequest& request);
   // Starts the recovery of an attached session, and ends a detached one.
   void deactivate_session();

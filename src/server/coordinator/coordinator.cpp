@@ -26,6 +26,7 @@ constexpr Duration kOutcomeRetention = std::chrono::days(30);
 constexpr uint64_t kRetainedOutcomeCount = 4096;
 constexpr size_t kMaxErasedOutcomeCount = 4;
 constexpr int kMaxReportedSessionCount = 4;
+constexpr uint32_t kGroupDenialFormatVersion = 5;
 
 // Edges and other shards may know sessions that this shard does not: those of an earlier file
 // system with the same credentials, and those after the copy from which it was restored. Each term
@@ -95,7 +96,7 @@ Coordinator::Coordinator(LeaderContext& context, Participant& participant,
       record_(load_message_record<proto::CoordinatorRecord>(
                   context.get_records(), encode_record_key(RecordPrefix::kCoordinator))
                   .value_or(proto::CoordinatorRecord())),
-      revocations_(context, [this] { expire_revoked_sessions(); }),
+      revocations_(context, [this] { notify_revoked_sessions(); }),
       edge_discarder_(context, revocations_.get_set()),
       flow_control_(context, flow_control_options),
       deltas_(context, revocations_.get_set()) {
@@ -144,6 +145,7 @@ std::vector<proto::SessionSummary> Coordinator::list_sessions() const {
       *summary.mutable_state() = record.state();
       summary.set_client_name(record.client_name());
       summary.set_site_name(record.site_name());
+      summary.set_is_revoked(is_revoked(record));
     }
   }
   return summaries;
@@ -191,7 +193,7 @@ Result<void> Coordinator::dispatch_message(proto::Message message,
                                            const proto::Credential& credential,
                                            const Requester& requester) {
   const std::optional<SessionId> session_id = get_session_id(message);
-  // A revoked credential has no active session, and may still learn the outcomes of its sessions.
+  // A revoked credential may still close its sessions, and learn their outcomes.
   if (!session_id) {
     RETURN_IF_ERROR(revocations_.check_credential(credential.credential_id()));
   }
@@ -227,6 +229,14 @@ Result<void> Coordinator::dispatch_message(proto::Message message,
   if (const proto::SessionRecord& record = session->second.get_record();
       record.state().phase() == proto::SESSION_PHASE_ACTIVE && !message.has_query_session()) {
     RETURN_IF_ERROR(check_release(record, kPreviousFormatVersion));
+    if (is_revoked(record) && !message.has_close_session()) {
+      PROBE("coordinator.revoked_session_request_held");
+      if (message.has_renew_session()) {
+        revocations_.update_client(0, requester);
+      }
+      session->second.get_active_session().answer_after_deactivation(requester);
+      return {};
+    }
   }
   if (message.has_renew_session()) {
     revocations_.update_client(message.renew_session().revocation_count(), requester);
@@ -246,7 +256,10 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
     return make_error(std::errc::invalid_argument, "epoch_key has {} bytes instead of {}",
                       request.epoch_key().size(), kEpochKeyBytes);
   }
-  RETURN_IF_ERROR(check_release(request, get_min_peer_format_version(context_.get_cluster_map())));
+  // The cluster file's map does not say whether the cluster admits older releases.
+  const proto::ClusterMap& map = context_.get_cluster_map();
+  RETURN_IF_ERROR(check_release(
+      request, map.version() == 0 ? kLatestFormatVersion : get_min_peer_format_version(map)));
   if (!std::exchange(has_opened_session_, true)) {
     record_.set_last_session_number(skip_session_numbers(
         record_.last_session_number(), context_.get_runtime().generate_random_number()));
@@ -260,6 +273,8 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
   state.set_phase(proto::SESSION_PHASE_ACTIVE);
   state.set_lease_duration_ms(context_.get_cluster_map().lease_duration_ms());
   *session.record.mutable_credential() = credential;
+  session.record.mutable_credential()->set_enforces_group_denials(request.max_format_version() >=
+                                                                  kGroupDenialFormatVersion);
   session.record.set_client_name(request.client_name());
   session.record.set_site_name(request.site_name());
   session.record.set_epoch_key(request.epoch_key());
@@ -267,7 +282,7 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
   session.record.set_cluster_id(get_cluster_id(context_.get_cluster_map()));
   session.store_record();
   proto::Message reply = make_state_reply(state);
-  *reply.mutable_session_state()->mutable_credential() = credential;
+  *reply.mutable_session_state()->mutable_credential() = session.record.credential();
   reply.mutable_session_state()->set_server_time_ns(context_.get_runtime().get_wall_time_ns());
   send_reply_after_commit(context_, requester, std::move(reply));
   add_session(std::move(session.record));
@@ -349,12 +364,16 @@ void Coordinator::start_status_query(proto::ClusterStatusRequest request,
                               [this, query_id] { status_queries_.erase(query_id); });
 }
 
-void Coordinator::expire_revoked_sessions() {
+bool Coordinator::is_revoked(const proto::SessionRecord& record) const {
+  return revocations_.get_set().is_revoked(record.credential().credential_id());
+}
+
+// A client uses its leases and locks until it closes its session, or until its lease ends.
+void Coordinator::notify_revoked_sessions() {
   for (auto& [session_id, session] : sessions_) {
     const proto::SessionRecord& record = session.get_record();
-    if (record.state().phase() == proto::SESSION_PHASE_ACTIVE &&
-        !revocations_.check_credential(record.credential().credential_id())) {
-      session.expire_session();
+    if (record.state().phase() == proto::SESSION_PHASE_ACTIVE && is_revoked(record)) {
+      revocations_.update_client(0, session.get_active_session().get_latest_renewer());
     }
   }
 }

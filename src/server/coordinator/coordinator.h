@@ -53,7 +53,8 @@ class Coordinator {
                                        const Requester& requester);
   void start_status_query(proto::ClusterStatusRequest request, const proto::Credential& credential,
                           const Requester& requester);
-  void expire_revoked_sessions();
+  [[nodiscard]] bool is_revoked(const proto::SessionRecord& record) const;
+  void notify_revoked_sessions();
   CoordinatedSession& add_session(proto::SessionRecord record);
   void replace_session_with_outcome(SessionId session_id);
   // Lets the next listing of each edge discard the session's log. Returns nothing unless the

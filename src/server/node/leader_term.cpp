@@ -26,6 +26,14 @@ proto::ClusterMap load_cluster_map(Runtime& runtime, storage::RecordStore& recor
   proto::ClusterMap map = apply_cluster_file(
       load_message_record<proto::ClusterMap>(records, key).value_or(options.file_map),
       options.file_map);
+  // A new file system has no data or session of an older release, and admits no such process.
+  if (options.shard_id == kRootShardId && options.cluster_map.version() == 0 &&
+      map.format_version() == 0 &&
+      !records.get_value(encode_record_key(RecordPrefix::kShardState))) {
+    map.set_format_version(kLatestFormatVersion);
+    map.set_min_peer_format_version(kLatestFormatVersion);
+    records.put_record(key, serialize_message(map));
+  }
   if (options.cluster_map.has_restore_plan() &&
       get_cluster_id(map) != get_cluster_id(options.cluster_map)) {
     map = apply_restore_plan(std::move(map), options.cluster_map.restore_plan());
