@@ -74,12 +74,8 @@ Result<void> PackHolder::check_request(const proto::PackRequest& request) const 
   if (size_bytes > kMaxMessageBytes / 2) {
     return make_error(std::errc::invalid_argument, "size_bytes={} exceeds any pack", size_bytes);
   }
-  if (is_change(request) && changing_pack_ids_.contains(request.pack_id())) {
-    return make_error(std::errc::device_or_resource_busy, "pack_id={:x} is being changed",
-                      request.pack_id());
-  }
   if (request.operation() == proto::PACK_OPERATION_WRITE && options_.get_disk_headroom_bytes &&
-      options_.get_disk_headroom_bytes() < size_bytes * (changing_pack_ids_.size() + 1)) {
+      options_.get_disk_headroom_bytes() < size_bytes * (queued_changes_.size() + 1)) {
     return make_error(std::errc::no_space_on_device, "size_bytes={} exceeds the disk's headroom",
                       size_bytes);
   }
@@ -94,8 +90,18 @@ void PackHolder::handle_request(const std::shared_ptr<const proto::PackRequest>&
     return;
   }
   if (is_change(*request)) {
-    changing_pack_ids_.insert(request->pack_id());
+    const auto [queue, is_first] = queued_changes_.try_emplace(request->pack_id());
+    if (!is_first) {
+      queue->second.emplace_back(
+          std::bind_front(&PackHolder::start_request, this, request, std::move(on_done)));
+      return;
+    }
   }
+  start_request(request, std::move(on_done));
+}
+
+void PackHolder::start_request(const std::shared_ptr<const proto::PackRequest>& request,
+                               PackCallback on_done) {
   const auto result = std::make_shared<Result<proto::PackReply>>();
   runtime_.run_in_background(
       [store = options_.pack_store, request, result] {
@@ -103,10 +109,20 @@ void PackHolder::handle_request(const std::shared_ptr<const proto::PackRequest>&
       },
       lifetime_.guard_callback([this, request, result, on_done = std::move(on_done)] {
         if (is_change(*request)) {
-          changing_pack_ids_.erase(request->pack_id());
+          start_next_change(request->pack_id());
         }
         on_done(std::move(*result));
       }));
+}
+
+void PackHolder::start_next_change(uint64_t pack_id) {
+  std::deque<Task>& queue = queued_changes_.at(pack_id);
+  if (queue.empty()) {
+    queued_changes_.erase(pack_id);
+    return;
+  }
+  queue.front()();
+  queue.pop_front();
 }
 
 }  // namespace epochfs::server

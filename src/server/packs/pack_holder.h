@@ -1,8 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <map>
 #include <memory>
-#include <set>
 
 #include "base/lifetime.h"
 #include "base/result.h"
@@ -21,16 +22,20 @@ class PackHolder {
   PackHolder(Runtime& runtime, const ShardNodeOptions& options)
       : runtime_(runtime), options_(options) {}
 
-  // `on_done` runs in a later task.
+  // `on_done` runs in a later task. The changes of one pack run in the order of their arrival.
   void handle_request(const std::shared_ptr<const proto::PackRequest>& request,
                       PackCallback on_done);
 
  private:
   [[nodiscard]] Result<void> check_request(const proto::PackRequest& request) const;
+  void start_request(const std::shared_ptr<const proto::PackRequest>& request,
+                     PackCallback on_done);
+  void start_next_change(uint64_t pack_id);
 
   Runtime& runtime_;
   const ShardNodeOptions& options_;
-  std::set<uint64_t> changing_pack_ids_;
+  // By pack id, for each pack with a running change.
+  std::map<uint64_t, std::deque<Task>> queued_changes_;
   Lifetime lifetime_;
 };
 
