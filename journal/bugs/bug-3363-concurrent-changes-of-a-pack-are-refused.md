@@ -10,7 +10,7 @@ At edc627d0, a replica refuses a request of its leader with `EBUSY` in seeds 710
 
 ## Cause
 
-Only one thread at a time may change a pack, and `PackHolder` enforced that by a refusal. But the leader's repairer and collector work independently: a failed repair marks the copy for a release, so the next
+Only one thread at a time may change a pack, and `PackHolder` enforced that by a refusal. But the leader's repairer and collector work independently: each repair marks its copy for a release, so another
 repair's write can meet that punch.
 
 ## Fix

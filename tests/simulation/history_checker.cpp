@@ -15,6 +15,16 @@ namespace epochfs {
 namespace {
 
 constexpr size_t kNever = std::numeric_limits<size_t>::max();
+// A shard that lacks space waits this long for a writer to commit its deletions.
+constexpr Duration kSilentWriterTimeout = std::chrono::seconds(5);
+
+// A mutation that frees space once it is committed.
+struct SpaceRelease {
+  SessionId session_id = 0;
+  uint64_t size_bytes = 0;
+  Duration commit_time{0};
+  bool is_recovered = false;  // From the edges, after the expiry of its session.
+};
 
 // The lost mutations of one session.
 struct Loss {
@@ -27,8 +37,8 @@ struct Loss {
 
 class HistoryChecker {
  public:
-  explicit HistoryChecker(const HistoryFacts& facts)
-      : facts_(facts), snapshot_models_(facts.snapshots.size()) {}
+  HistoryChecker(const History& history, const HistoryFacts& facts)
+      : history_(history), facts_(facts), snapshot_models_(facts.snapshots.size()) {}
 
   [[nodiscard]] Result<void> check_snapshots() const {
     for (size_t index = 0; index < snapshot_models_.size(); ++index) {
@@ -70,9 +80,9 @@ class HistoryChecker {
     const PermittedErrors permitted_errors = {
         .is_stale_permitted = call.uses_expired_reference,
         .is_denial_permitted = facts_.is_credential_restricted,
-        .is_no_space_permitted =
-            call.outcome.error == std::errc::no_space_on_device &&
-            ((facts_.may_retain_space && facts_.capacity_bytes != 0) || may_lack_space(call.call)),
+        .is_no_space_permitted = call.outcome.error == std::errc::no_space_on_device &&
+                                 ((facts_.may_retain_space && facts_.capacity_bytes != 0) ||
+                                  may_lack_space(event, call)),
         .lost_targets = loss != nullptr ? &lost_targets_[loss->session_id] : nullptr};
     if (call.sequence != 0 && loss != nullptr && loss->session_id != event.session_id) {
       return make_violation("P3: accepted although session_id={} lost sequence={}",
@@ -92,13 +102,46 @@ class HistoryChecker {
       return view->second->apply_call(call.call, call.outcome, get_position(event, call),
                                       permitted_errors);
     }
+    const uint64_t earlier_bytes = call.sequence != 0 ? model_.get_maximum_used_bytes({}) : 0;
     RETURN_IF_ERROR(
         model_.apply_call(call.call, call.outcome, get_position(event, call), permitted_errors));
     if (call.sequence == 0) {
       return {};
     }
+    record_space_release(event, call, earlier_bytes);
     RETURN_IF_ERROR(add_to_snapshots(event, call));
     return publish_mutation(event, call);
+  }
+
+  void record_space_release(const HistoryEvent& event, const CallEvent& call,
+                            uint64_t earlier_bytes) {
+    const uint64_t used_bytes = model_.get_maximum_used_bytes({});
+    const auto commit_time = facts_.commit_times.find({event.session_id, call.sequence});
+    if (used_bytes < earlier_bytes && commit_time != facts_.commit_times.end()) {
+      space_releases_.push_back(
+          {.session_id = event.session_id,
+           .size_bytes = earlier_bytes - used_bytes,
+           .commit_time = commit_time->second,
+           .is_recovered = call.sequence > get_reintegrated_sequence(event.session_id)});
+    }
+  }
+
+  // The space that other sessions had freed but not committed when `call` started, if they had
+  // expired, or stayed silent for kSilentWriterTimeout of the call.
+  [[nodiscard]] uint64_t count_unreleased_bytes(const HistoryEvent& event,
+                                                const CallEvent& call) const {
+    const size_t start_index = call.outcome.start_index;
+    const Duration start_time = start_index == 0 ? Duration(0) : history_[start_index - 1].time;
+    uint64_t size_bytes = 0;
+    for (const SpaceRelease& release : space_releases_) {
+      const Duration silence = std::min(release.commit_time, event.time) - start_time;
+      if (release.session_id != event.session_id && release.commit_time > start_time &&
+          (release.is_recovered || silence >= kSilentWriterTimeout)) {
+        PROBE("simulation.refusal_precedes_space_release");
+        size_bytes += release.size_bytes;
+      }
+    }
+    return size_bytes;
   }
 
   Result<void> add_to_snapshots(const HistoryEvent& event, const CallEvent& call) {
@@ -151,12 +194,13 @@ class HistoryChecker {
   }
 
   // P5 promises 80% of the capacity. Mutations that will be lost use space until then.
-  [[nodiscard]] bool may_lack_space(const FileSystemCall& call) const {
-    const uint64_t common_bytes = model_.get_maximum_used_bytes(call);
-    uint64_t used_bytes = common_bytes;
+  [[nodiscard]] bool may_lack_space(const HistoryEvent& event, const CallEvent& call) const {
+    const uint64_t common_bytes = model_.get_maximum_used_bytes(call.call);
+    uint64_t used_bytes = common_bytes + count_unreleased_bytes(event, call);
     for (const auto& [session_id, view] : private_views_) {
       if (view) {
-        used_bytes += std::max(view->get_maximum_used_bytes(call), common_bytes) - common_bytes;
+        used_bytes +=
+            std::max(view->get_maximum_used_bytes(call.call), common_bytes) - common_bytes;
       }
     }
     return facts_.capacity_bytes != 0 && used_bytes > facts_.capacity_bytes / 5 * 4;
@@ -215,6 +259,7 @@ class HistoryChecker {
                                                      : get_committed_sequence(session_id);
   }
 
+  const History& history_;
   const HistoryFacts& facts_;
   std::vector<ReferenceModel> snapshot_models_;
   size_t event_index_ = 0;
@@ -223,13 +268,14 @@ class HistoryChecker {
   // an error once another session makes a conflicting mutation.
   std::map<SessionId, Result<ReferenceModel>> private_views_;
   std::map<SessionId, CallTargets> lost_targets_;
+  std::vector<SpaceRelease> space_releases_;
   std::map<std::string, std::deque<Loss>> losses_;  // By client name.
 };
 
 }  // namespace
 
 Result<void> check_history(const History& history, const HistoryFacts& facts) {
-  HistoryChecker checker(facts);
+  HistoryChecker checker(history, facts);
   for (const HistoryEvent& event : history) {
     if (const Result<void> result = checker.check_event(event); !result) {
       return make_violation("[{:.6f}] {}: {}", std::chrono::duration<double>(event.time).count(),

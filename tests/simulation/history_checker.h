@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <utility>
 
 #include "base/result.h"
 #include "simulated_cluster/snapshot_content.h"
@@ -15,6 +16,8 @@ struct SnapshotFacts {
   SnapshotContent content;
 };
 
+using CommitTimes = std::map<std::pair<SessionId, Sequence>, Duration>;
+
 struct HistoryFacts {
   // The final watermark of each session. A mutation after it is lost.
   std::map<SessionId, Sequence> committed_sequences;
@@ -25,6 +28,7 @@ struct HistoryFacts {
   std::map<SessionId, Sequence> expiry_sequences;
   bool may_retain_space = false;  // Snapshots may cause ENOSPC for any growth.
   std::vector<SnapshotFacts> snapshots;
+  CommitTimes commit_times;  // A mutation without an entry counts as committed at once.
 };
 
 // Checks the promises:

@@ -9,6 +9,7 @@
 namespace epochfs {
 namespace {
 
+using namespace std::chrono_literals;
 using testing::HasSubstr;
 
 constexpr SessionId kWriter = 1;
@@ -176,6 +177,52 @@ TEST_F(CheckHistory, CreateMustWorkWhileMostSpaceIsFree) {
 
   EXPECT_EQ(find_violation(0, 2000), "");
   EXPECT_THAT(find_violation(0, 8000), HasSubstr("expected success"));
+}
+
+// The writer truncates a file that fills the capacity. Then a create of the reader gives ENOSPC.
+class RefusalAfterTruncation : public CheckHistory {
+ protected:
+  static constexpr Sequence kTruncationSequence = 3;
+
+  RefusalAfterTruncation() {
+    add_create(kWriter, 1, "a", kFileId);
+    add_write(2, 90'000);
+    add_event(kWriter, CallEvent{{.kind = CallKind::kSetAttributes,
+                                  .inode_id = kFileId,
+                                  .changes = {.size_bytes = 0}},
+                                 {},
+                                 kTruncationSequence});
+    add_event(kReader, CallEvent{{.kind = CallKind::kCreate, .inode_id = kRootInodeId, .name = "b"},
+                                 {.error = std::errc::no_space_on_device}});
+    std::get<CallEvent>(history_.back().body).outcome.start_index = history_.size() - 1;
+  }
+
+  // Both times count from the start of the create.
+  bool is_legal(Duration refusal_time, Duration commit_time) {
+    history_.back().time = refusal_time;
+    facts_.commit_times[{kWriter, kTruncationSequence}] = commit_time;
+    return check_history(history_, facts_).has_value();
+  }
+
+  HistoryFacts facts_{.committed_sequences = {{kWriter, kTruncationSequence}, {kReader, 0}},
+                      .capacity_bytes = 100'000};
+};
+
+TEST_F(RefusalAfterTruncation, IsLegalOnlyAfterTheTimeoutOfASilentWriter) {
+  EXPECT_TRUE(is_legal(5s, 60s));
+  EXPECT_FALSE(is_legal(4s, 60s));
+  EXPECT_FALSE(is_legal(60s, 4s));
+}
+
+TEST_F(RefusalAfterTruncation, IsLegalOnlyBeforeTheRecoveryOfAnExpiredWriter) {
+  facts_.expiry_sequences[kWriter] = kTruncationSequence - 1;
+  EXPECT_TRUE(is_legal(1s, 60s));
+  EXPECT_FALSE(is_legal(1s, 0s));
+}
+
+TEST_F(RefusalAfterTruncation, IsNeverLegalForTheWriterItself) {
+  history_.back().session_id = kWriter;
+  EXPECT_FALSE(is_legal(5s, 60s));
 }
 
 TEST_F(CheckHistory, DeletionMustWorkWithoutFreeSpace) {

@@ -6,6 +6,7 @@
 
 #include <string>
 
+#include "proto/message.pb.h"
 #include "simulation/file_system_call.h"
 #include "support/allocation_counter.h"
 
@@ -33,6 +34,53 @@ TEST(InvariantMonitor, ReportsALongTask) {
 
 TEST(InvariantMonitor, ReportsALargeBatchThatSpansSeveralEntries) {
   EXPECT_THAT(find_violation({.max_raft_batch_bytes = kMiB}), HasSubstr("exceeds max_batch_bytes"));
+}
+
+// A restricted client asks for a file that another client has unlinked and keeps open.
+class OrphanDenial : public testing::Test {
+ protected:
+  // Returns the violation, or an empty string.
+  std::string request_orphan(const InvariantOptions& options) {
+    const InvariantMonitor monitor(cluster_, options);
+    TestClient& owner = cluster_.add_client();
+    const InodeId inode_id = owner.create_file("/file").value();
+    owner.get_client().add_reference(inode_id);
+    EXPECT_TRUE(owner.flush_mutations());
+    EXPECT_TRUE(owner.unlink_file("/file"));
+    EXPECT_TRUE(owner.flush_mutations());
+    proto::Credential credential;
+    credential.set_credential_id(77);
+    credential.set_role(proto::ROLE_CLIENT);
+    credential.add_user_ids(100);
+    credential.add_group_ids(100);
+    const Result<InodeId> result =
+        cluster_.add_client({.credential = credential}).run_attempt([=](client::Operation& call) {
+          return call.get_attributes(inode_id).map([=](const auto&) { return inode_id; });
+        });
+    EXPECT_THAT(result ? "" : result.error().message, HasSubstr("has no link"));
+    return monitor.get_result() ? "" : monitor.get_result().error().message;
+  }
+
+  SimulatedCluster cluster_;
+};
+
+TEST_F(OrphanDenial, IsPermittedIfTheRequestDistinguishesOrphans) {
+  EXPECT_EQ(request_orphan({.is_denial_permitted = true}), "");
+}
+
+TEST_F(OrphanDenial, IsReportedIfNoDenialIsPermitted) {
+  EXPECT_THAT(request_orphan({}), HasSubstr("an honest request was refused"));
+}
+
+TEST_F(OrphanDenial, IsReportedForAnyOtherRequest) {
+  cluster_.get_network().set_message_filter([](const auto&, const auto&, proto::Message& message) {
+    if (message.failure().error_number() == EACCES) {
+      message.mutable_failure()->set_error_number(EIDRM);
+    }
+    return true;
+  });
+  EXPECT_THAT(request_orphan({.is_denial_permitted = true}),
+              HasSubstr("an honest request was refused"));
 }
 
 #ifndef EPOCHFS_HAS_SANITIZERS

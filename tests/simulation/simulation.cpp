@@ -107,6 +107,9 @@ class Simulation {
   SimulatedClusterOptions make_cluster_options() {
     SimulatedClusterOptions options = scenario_.cluster;
     options.on_batch_committed = [this](const server::CommittedBatch& batch) {
+      for (Sequence sequence = batch.first_sequence; sequence <= batch.last_sequence; ++sequence) {
+        commit_times_[{batch.session_id, sequence}] = world_.get_elapsed_time();
+      }
       if (snapshots_) {
         snapshots_->record_batch(batch);
       }
@@ -236,7 +239,7 @@ class Simulation {
   Result<void> audit_cluster() {
     TRACE_SIMULATION(spdlog::level::debug, world_, "the audit starts");
     RETURN_IF_ERROR(poll_until_success(cluster_, liveness_timeout_, [this] {
-      return injector_.get_store_damager().check_repairs();
+      return injector_.get_store_damager().check_repairs(monitor_.get_raft_checker());
     }));
     // The timeout of expect_epochs_on_edges applies to these clients too.
     const TestClientOptions options{.client = {.epoch_duration = scenario_.client.epoch_duration}};
@@ -286,6 +289,7 @@ class Simulation {
         facts.expiry_sequences[session_id] = state.expiry_sequence();
       }
     }
+    facts.commit_times = commit_times_;
     for (const proto::SessionState& state : reported_outcomes_) {
       if (state.committed_sequence() != facts.committed_sequences.at(state.session_id())) {
         return make_violation("a client misreported its predecessor: {}", state.ShortDebugString());
@@ -301,6 +305,7 @@ class Simulation {
   bool has_snapshots_;
   Duration liveness_timeout_;
   Recording recording_;
+  CommitTimes commit_times_;
   SimulatedCluster cluster_;
   SimulatedWorld& world_;
   std::deque<WorkloadClient> clients_;

@@ -33,10 +33,15 @@ void StoreDamager::damage_store(SimulatedHost& server, ShardId shard_id) {
   service->store->add_latent_damage({interval, needs_replacement});
 }
 
-Result<void> StoreDamager::check_repairs() const {
+Result<void> StoreDamager::check_repairs(const RaftChecker& raft_checker) const {
   for (const auto& [shard_id, intervals] : intervals_) {
     ASSIGN_OR_RETURN(const proto::MembershipStatus status, cluster_.change_membership({}));
-    for (const ServerId server_id : get_placement(status.cluster_map(), shard_id).server_ids()) {
+    const proto::ShardPlacement& placement = get_placement(status.cluster_map(), shard_id);
+    for (const ServerId server_id : list_host_ids(placement)) {
+      if (contains_server(placement.leaving_server_ids(), server_id) &&
+          raft_checker.is_removed(shard_id, server_id)) {
+        continue;
+      }
       const HostedService* service = cluster_.get_server(server_id).find_service(shard_id);
       if (service != nullptr && service->store->has_damage()) {
         return make_violation("shard_id={} stays damaged on server_id={}", shard_id, server_id);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "simulated_cluster/simulated_cluster.h"
+#include "simulation/invariants/raft_checker.h"
 #include "storage/damage_registry.h"
 
 namespace epochfs {
@@ -16,8 +17,9 @@ class StoreDamager {
 
   void damage_store(SimulatedHost& server, ShardId shard_id);
   [[nodiscard]] bool has_damaged_stores() const { return !intervals_.empty(); }
-  // Fails while a running member of a shard has damage, latent or known.
-  [[nodiscard]] Result<void> check_repairs() const;
+  // Fails while a running member of a shard has damage, latent or known. That includes a leaving
+  // server until the group has removed it, because fsck still reads its replica.
+  [[nodiscard]] Result<void> check_repairs(const RaftChecker& raft_checker) const;
 
  private:
   SimulatedCluster& cluster_;

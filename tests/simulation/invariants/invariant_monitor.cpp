@@ -109,20 +109,31 @@ void InvariantMonitor::observe_delivery(const Transmission& transmission) {
   for (MessageChecker* checker : checkers_) {
     checker->observe_delivery(transmission);
   }
-  // ETIMEDOUT is how a lagging replica answers the polling of fsck.
   const proto::Message& message = transmission.message;
+  if (message.shard_request().acquire().distinguishes_orphans()) {
+    orphan_queries_.emplace(&transmission.sender, message.request_id());
+  }
+  // ETIMEDOUT is how a lagging replica answers the polling of fsck.
   const int error_number = message.failure().error_number();
   const bool is_snapshot_error =
       options_.has_snapshots &&
       (error_number == ENOSPC || error_number == EOPNOTSUPP || error_number == ESTALE) &&
       message.failure().message().find("snapshot") != std::string::npos;
   const bool is_refusal = message.has_failure() && error_number != ETIMEDOUT &&
-                          !is_snapshot_error &&
-                          !(error_number == EACCES && options_.is_denial_permitted);
+                          !is_snapshot_error && !is_permitted_denial(transmission);
   if (result_ && (is_refusal || message.commit_reply().has_rejection())) {
     record_result(
         make_violation("an honest request was refused: {}", describe_transmission(transmission)));
   }
+}
+
+// A shard may replace EACCES with EIDRM only if the request has `distinguishes_orphans`.
+bool InvariantMonitor::is_permitted_denial(const Transmission& transmission) const {
+  const proto::Message& reply = transmission.message;
+  return options_.is_denial_permitted &&
+         (reply.failure().error_number() == EACCES ||
+          (reply.failure().error_number() == EIDRM &&
+           orphan_queries_.contains({transmission.receiver, reply.request_id()})));
 }
 
 void InvariantMonitor::check_task(const TaskGroup& group, const Work& work) {

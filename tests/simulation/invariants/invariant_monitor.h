@@ -3,7 +3,9 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "simulated_cluster/simulated_cluster.h"
@@ -56,6 +58,7 @@ class InvariantMonitor {
  private:
   void check_send(const Transmission& transmission);
   void observe_delivery(const Transmission& transmission);
+  [[nodiscard]] bool is_permitted_denial(const Transmission& transmission) const;
   void check_task(const TaskGroup& group, const Work& work);
 
   SimulatedCluster& cluster_;
@@ -66,6 +69,8 @@ class InvariantMonitor {
   EdgeChecker edge_checker_;
   PeerChecker peer_checker_;
   std::vector<MessageChecker*> checkers_;
+  // The sender and the id of each request with `distinguishes_orphans`. It is never iterated.
+  std::set<std::pair<const SimulatedProcess*, uint64_t>> orphan_queries_;
   Duration longest_task_duration_{0};
   Duration total_task_duration_{0};
   Duration reading_task_duration_{0};
