@@ -12,6 +12,8 @@ namespace epochfs::raft {
 namespace {
 
 constexpr uint64_t kHealthReportTicks = 10;
+// Lets the check that has found the damage finish, and limits the rate of restarts.
+constexpr uint64_t kRebuildDelayTicks = 10 * kHealthReportTicks;
 constexpr uint64_t kErrorLogTicks = 10 * kHealthReportTicks;
 
 bool needs_replacement(const FollowerProgress& follower) {
@@ -178,6 +180,15 @@ void StoreMaintenance::check_own_replacement(const Leadership& leadership) {
       std::ranges::any_of(leadership.get_followers(), [](const auto& element) {
         return element.second.is_responsive() && !needs_replacement(element.second);
       })) {
+    unaided_tick_count_ = 0;
+    return;
+  }
+  if (damage.is_rebuildable()) {
+    unaided_tick_count_ += kHealthReportTicks;
+    if (unaided_tick_count_ >= kRebuildDelayTicks) {
+      damage.restart_process(
+          "no replica can replace it, and a start rebuilds its damaged metadata");
+    }
     return;
   }
   for (const storage::KeyInterval& interval : damage.get_intervals()->list_intervals()) {

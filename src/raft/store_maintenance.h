@@ -44,7 +44,8 @@ class StoreMaintenance {
   StoreRepairer repairer_;
   RepairSource source_;
   uint64_t tick_count_ = 0;
-  bool has_permit_ = false;  // For the store that is now being replaced.
+  uint64_t unaided_tick_count_ = 0;  // For which no follower could replace the leader's store.
+  bool has_permit_ = false;          // For the store that is now being replaced.
   // The followers that already needed a permit when the latest urgent pass began.
   std::set<ServerId> verified_follower_ids_;
 };

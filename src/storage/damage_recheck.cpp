@@ -36,17 +36,19 @@ void DamageRecheck::advance_tick(rocksdb::DB& database, const RawReader& raw_rea
   const uint64_t generation = damage_.get_intervals()->get_generation();
   const bool is_unchanged = std::exchange(generation_, generation) == generation;
   tick_count_ = is_unchanged && damage_.has_damage() ? tick_count_ + 1 : 0;
+  ReadableIntervals readable;
   if (tick_count_ >= kMinIntervalTicks &&
       (std::has_single_bit(tick_count_) || tick_count_ % kMaxIntervalTicks == 0)) {
     files_.verify_damaged_files(database);
-    remove_readable_intervals(database, raw_reader);
+    readable = find_readable_intervals(database, raw_reader);
   }
   const std::scoped_lock lock(files_.get_repair_mutex());
-  files_.finish_repairs(database);
+  remove_intervals(database, readable);
 }
 
 // Each read verifies its checksums, so damage that remains in a removed interval is found again.
-void DamageRecheck::remove_readable_intervals(rocksdb::DB& database, const RawReader& raw_reader) {
+DamageRecheck::ReadableIntervals DamageRecheck::find_readable_intervals(
+    rocksdb::DB& database, const RawReader& raw_reader) const {
   const uint64_t generation = damage_.get_intervals()->get_generation();
   std::vector<KeyInterval> intervals = damage_.list_unreadable_intervals();
   if (std::ranges::any_of(intervals, &KeyInterval::is_single_key)) {
@@ -56,14 +58,17 @@ void DamageRecheck::remove_readable_intervals(rocksdb::DB& database, const RawRe
     return interval.is_single_key() ? !raw_reader.read_value(interval.begin)
                                     : damage_.needs_replacement();
   });
-  const std::scoped_lock lock(files_.get_repair_mutex());
+  return {std::move(intervals), generation};
+}
+
+void DamageRecheck::remove_intervals(rocksdb::DB& database, const ReadableIntervals& readable) {
   files_.drop_cached_blocks(database);
-  for (const KeyInterval& interval : intervals) {
+  for (const KeyInterval& interval : readable.intervals) {
     if (!files_.overlaps_masked_block(interval)) {
       PROBE("storage.interval_readable_again");
       spdlog::warn("the keys from key={:?} to key={:?} in directory={:?} are readable again",
                    interval.begin, interval.end, database.GetName());
-      damage_.remove_interval(interval, generation);
+      damage_.remove_interval(interval, readable.generation);
     }
   }
   files_.finish_repairs(database);

@@ -80,6 +80,9 @@ class DamageRegistry {
   // store needs a replacement while `has_unusable_file`.
   void set_damaged_files(std::set<std::string> names, bool has_unusable_file,
                          const std::vector<KeyInterval>& unreadable_intervals);
+  // Whether a restart would rebuild all unusable files. Not durable.
+  void set_rebuildable(bool is_rebuildable) { is_rebuildable_ = is_rebuildable; }
+  [[nodiscard]] bool is_rebuildable() const { return is_rebuildable_ && !has_unexplained_damage_; }
   void add_damaged_file(const std::string& name);
   [[nodiscard]] std::set<std::string> list_damaged_files() const;
 
@@ -119,6 +122,7 @@ class DamageRegistry {
   std::atomic<bool> has_unusable_file_;
   std::atomic<bool> has_damaged_file_;
   std::atomic<bool> needs_scrub_;
+  std::atomic<bool> is_rebuildable_ = false;
   std::atomic<proto::StoreOrigin> origin_ = proto::STORE_ORIGIN_UNKNOWN;
   std::atomic<bool> are_retired_files_redundant_ = false;
   mutable std::mutex mutex_;  // Serializes the changes, and guards the following members.

@@ -12,6 +12,7 @@
 
 #include "base/probe.h"
 #include "base/units.h"
+#include "storage/table_rebuild.h"
 
 namespace epochfs::storage {
 namespace {
@@ -229,6 +230,7 @@ FileDamage DamagedFiles::find_damage(rocksdb::DB& database, const LiveFile& file
   if (!damage.error_message.empty() && !list_live_names(database).contains(file.get_name())) {
     return {};
   }
+  damage.is_rebuildable = !damage.error_message.empty() && can_rebuild_table(file);
   const std::scoped_lock lock(mutex_);
   std::erase_if(damage.blocks,
                 [&](const DataBlockRange& block) { return is_repaired(file.get_name(), block); });
@@ -270,6 +272,7 @@ void DamagedFiles::record_damage(rocksdb::DB& database,
           database.GetName(), name, damage.error_message);
       known_damage.error_message = damage.error_message;
     }
+    known_damage.is_rebuildable = damage.is_rebuildable;
     for (const DataBlockRange& block : damage.blocks) {
       if (!contains_block(known_damage, block.handle.offset) && !is_repaired(name, block)) {
         PROBE("storage.table_block_masked");
@@ -288,10 +291,13 @@ void DamagedFiles::publish_damage(const std::vector<KeyInterval>& new_intervals)
   std::erase_if(files_, [](const auto& file) { return !file.second.has_damage(); });
   std::set<std::string> names;
   bool has_unusable_file = false;
+  bool are_rebuildable = true;
   for (const auto& [name, damage] : files_) {
     names.insert(name);
     has_unusable_file = has_unusable_file || !damage.error_message.empty();
+    are_rebuildable = are_rebuildable && (damage.error_message.empty() || damage.is_rebuildable);
   }
+  damage_.set_rebuildable(has_unusable_file && are_rebuildable);
   damage_.set_damaged_files(std::move(names), has_unusable_file, new_intervals);
   BlocksByTable blocks = repaired_blocks_;
   add_blocks(files_, blocks);

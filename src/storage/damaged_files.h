@@ -50,7 +50,7 @@ class DamagedFiles {
   // start then records.
   [[nodiscard]] bool report_to_next_start(rocksdb::DB& database, const LiveFile& file);
 
-  // Held during a repair, and during each of the following three calls.
+  // Held during a repair, and during the following three calls once the store is open.
   [[nodiscard]] std::mutex& get_repair_mutex() { return repair_mutex_; }
   // Afterwards every read sees the masks of all intervals that were recorded before the call.
   void drop_cached_blocks(rocksdb::DB& database);

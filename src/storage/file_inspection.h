@@ -30,6 +30,7 @@ struct LiveFile {
 struct FileDamage {
   std::vector<DataBlockRange> blocks;  // The damaged data blocks of a table, in ascending order.
   std::string error_message;           // Of other damage. `blocks` is then empty.
+  bool is_rebuildable = false;         // A start would end that other damage.
   bool is_rewritten = false;           // The header or footer of a blob file is intact again.
 
   [[nodiscard]] bool has_damage() const { return !blocks.empty() || !error_message.empty(); }

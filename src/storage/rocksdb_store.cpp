@@ -155,8 +155,7 @@ class RocksDbStore final : public DiskStore {
   }
 
   void flush_batches() override {
-    const std::shared_lock lock(replacement_mutex_);
-    const std::scoped_lock flush_lock(flush_mutex_);
+    const std::scoped_lock lock(flush_mutex_);
     std::unique_lock position_lock(position_mutex_);
     const bool has_position = has_position_;
     const std::optional<std::string> position = position_;
@@ -178,6 +177,7 @@ class RocksDbStore final : public DiskStore {
   void erase_all() override {
     database_.acquire_handle()->DisableManualCompaction();
     const std::scoped_lock lock(replacement_mutex_);
+    const std::scoped_lock flush_lock(flush_mutex_);
     database_.close_database();
     const Path new_path = get_new_path(directory_);
     const Path old_path = get_old_path(directory_);
@@ -221,8 +221,9 @@ class RocksDbStore final : public DiskStore {
     garbage_collector_ =
         std::make_unique<GarbageCollector>(*database, [this] { return may_move_blobs(); });
     database_.set_database(std::move(database));
-    damage_recheck_.remove_readable_intervals(*database_.acquire_handle(),
-                                              reader_.get_raw_reader());
+    const std::shared_ptr<rocksdb::DB> handle = database_.acquire_handle();
+    damage_recheck_.remove_intervals(
+        *handle, damage_recheck_.find_readable_intervals(*handle, reader_.get_raw_reader()));
     return {};
   }
 
@@ -360,14 +361,14 @@ class RocksDbStore final : public DiskStore {
   DamageRecheck damage_recheck_{damage_, damaged_files_};
   SharedDatabase database_{damage_, damaged_files_};
   const VerifyingReader reader_ = database_.create_reader();
-  // Keeps the threads that flush and collect garbage away from erase_all.
+  // Keeps the thread that collects garbage away from erase_all.
   mutable std::shared_mutex replacement_mutex_;
   std::unique_ptr<GarbageCollector> garbage_collector_;
   std::atomic<bool> may_have_moved_blobs_ = false;
   std::atomic<uint64_t> uncollected_bytes_ = 0;
   std::atomic<uint64_t> unchecked_bytes_ = 0;
   std::atomic<bool> is_collecting_blobs_ = false;
-  std::mutex flush_mutex_;     // Orders the writes of the flush record.
+  std::mutex flush_mutex_;     // Orders the flushes with each other and with erase_all.
   std::mutex position_mutex_;  // Guards the following members.
   bool has_position_ = false;  // False while the value of kPositionKey is unknown.
   std::optional<std::string> position_;

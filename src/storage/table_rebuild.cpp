@@ -128,10 +128,9 @@ Result<std::string> replace_metadata(const std::string& table,
   return rebuilt.append(footer);
 }
 
-Result<void> rebuild_table(const std::filesystem::path& path,
-                           const rocksdb::LiveFileMetaData& metadata) {
-  ASSIGN_OR_RETURN(const std::string table, read_file(path));
-  if (table.size() != metadata.size || table.size() < kFooterBytes ||
+Result<std::string> build_replacement(const LiveFile& file) {
+  ASSIGN_OR_RETURN(const std::string table, read_file(file.path));
+  if (table.size() != file.size_bytes || table.size() < kFooterBytes ||
       has_later_format(std::string_view(table).substr(table.size() - kFooterBytes))) {
     return make_error(std::errc::not_supported, "its size or format version is unexpected");
   }
@@ -141,44 +140,54 @@ Result<void> rebuild_table(const std::filesystem::path& path,
     offset += block->size_bytes + kTrailerBytes;
     blocks.push_back(std::move(*block));
   }
-  if (blocks.empty() || get_user_key(blocks.front().first_key) != metadata.smallestkey ||
-      get_user_key(blocks.back().last_key) != metadata.largestkey ||
+  if (blocks.empty() || get_user_key(blocks.front().first_key) != file.interval.begin ||
+      std::string(get_user_key(blocks.back().last_key)) + '\0' != file.interval.end ||
       table.find("rocksdb.range_del", offset) != std::string::npos) {
     return make_error(kDamageErrorCode, "it has records after the intact blocks, at offset={}",
                       offset);
   }
-  ASSIGN_OR_RETURN(const std::string rebuilt, replace_metadata(table, blocks));
+  ASSIGN_OR_RETURN(std::string rebuilt, replace_metadata(table, blocks));
   if (rebuilt == table) {
     return make_error(kDamageErrorCode, "it is rebuilt already");
   }
-  // A copy of the store may share the file through a hard link.
-  const std::filesystem::path new_path = path.parent_path() / "rebuilt-table";
-  RETURN_IF_ERROR(write_file_durably(new_path, rebuilt));
-  return rename_durably(new_path, path);
+  return rebuilt;
 }
 
-std::vector<rocksdb::LiveFileMetaData> list_tables(const std::filesystem::path& directory,
-                                                   const rocksdb::Options& options) {
-  std::vector<rocksdb::LiveFileMetaData> tables;
+Result<void> rebuild_table(const LiveFile& file) {
+  ASSIGN_OR_RETURN(const std::string rebuilt, build_replacement(file));
+  // A copy of the store may share the file through a hard link.
+  const std::filesystem::path new_path = file.path.parent_path() / "rebuilt-table";
+  RETURN_IF_ERROR(write_file_durably(new_path, rebuilt));
+  return rename_durably(new_path, file.path);
+}
+
+std::vector<LiveFile> list_tables(const std::filesystem::path& directory,
+                                  const rocksdb::Options& options) {
   rocksdb::DB* handle = nullptr;
-  if (rocksdb::DB::OpenForReadOnly(options, directory, &handle).ok()) {
-    std::unique_ptr<rocksdb::DB>(handle)->GetLiveFilesMetaData(&tables);
+  if (!rocksdb::DB::OpenForReadOnly(options, directory, &handle).ok()) {
+    return {};
   }
-  return tables;
+  std::vector<LiveFile> files = list_live_files(*std::unique_ptr<rocksdb::DB>(handle));
+  std::erase_if(files, [](const LiveFile& file) { return !file.is_table(); });
+  return files;
 }
 
 }  // namespace
 
+bool can_rebuild_table(const LiveFile& file) {
+  return file.is_table() && build_replacement(file).has_value();
+}
+
 bool rebuild_damaged_tables(const std::filesystem::path& directory, rocksdb::Options options) {
   options.paranoid_checks = false;
   bool has_rebuilt_table = false;
-  for (const rocksdb::LiveFileMetaData& metadata : list_tables(directory, options)) {
-    const std::string path = metadata.db_path + metadata.name;
+  for (const LiveFile& file : list_tables(directory, options)) {
+    const std::string path = file.path;
     const auto blocks = TableFile::open_path(path).and_then(&TableFile::list_data_blocks);
     if (blocks || blocks.error().code != kDamageErrorCode) {
       continue;
     }
-    if (const Result<void> result = rebuild_table(path, metadata); result) {
+    if (const Result<void> result = rebuild_table(file); result) {
       PROBE("storage.table_rebuilt");
       spdlog::error("rebuilt the damaged metadata of the table path={:?}: {}", path,
                     blocks.error().message);

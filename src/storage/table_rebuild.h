@@ -4,6 +4,8 @@
 
 #include <filesystem>
 
+#include "storage/file_inspection.h"
+
 namespace epochfs::storage {
 
 // Rebuilds the metadata of each table of the closed database in `directory` whose index, filter,
@@ -13,5 +15,8 @@ namespace epochfs::storage {
 // format delimit themselves, and the manifest has the first and last key. A table is rebuilt only
 // if checksums prove every record between those keys, so the database loses nothing.
 bool rebuild_damaged_tables(const std::filesystem::path& directory, rocksdb::Options options);
+
+// Whether that would succeed for `file`, whose metadata is damaged. Changes nothing.
+[[nodiscard]] bool can_rebuild_table(const LiveFile& file);
 
 }  // namespace epochfs::storage

@@ -85,6 +85,31 @@ def test_fsck_reports_each_damaged_replica_and_all_are_repaired(start_cluster, d
     assert not list(cluster.directory.glob("data/*/shard-0/damaged"))
 
 
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_damaged_table_footers_of_all_running_replicas_are_repaired(start_cluster, server_count):
+    cluster = start_cluster(servers=server_count, shards=1, edges=0, rtt="0ms")
+    (cluster.mounts[0] / "small").write_bytes(make_small_content(0))
+    cluster.down()
+    cluster.up()
+    cluster.run_admin("status", "--wait", "1min")
+
+    def list_tables():
+        return list(cluster.directory.glob("data/*/shard-0/current/store/*.sst"))
+
+    for path in list_tables():
+        with path.open("r+b") as file:
+            file.seek(-1, os.SEEK_END)
+            file.write(b"\0")
+    run_epochfs("fsck", cluster.mounts[1], check=False)
+
+    wait_until(lambda: not list(cluster.directory.glob("data/*/shard-0/current/DAMAGED")))
+    cluster.run_admin("status", "--wait", "1min")
+    assert list_defects(cluster) == []
+    assert (cluster.mounts[1] / "small").read_bytes() == make_small_content(0)
+    cluster.down()
+    assert {path.read_bytes()[-1] for path in list_tables()} == {0x88}
+
+
 def test_scrub_repairs_a_follower_whose_damage_no_client_reads(start_cluster):
     cluster = restart_with_damage(start_cluster, damage_block, [2])
     cluster.kill_node("server-2")
