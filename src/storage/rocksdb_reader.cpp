@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <optional>
 #include <string>
 #include <thread>
@@ -98,8 +97,10 @@ class SharedDatabase::Reader final : public RawReader {
     spdlog::error("found damaged data in directory={:?}: {}", database->GetName(), error.message);
     if (const std::optional<LiveFile> table = find_named_table(*database, error.message)) {
       if (!shared_.damaged_files_.verify_file(*database, *table).error_message.empty()) {
-        shared_.damage_.add_unreadable_interval(
-            {std::string(key), std::max(std::string(key) + '\0', table->interval.end)});
+        // A table of level 0 that does not open fails the scans beyond its keys too.
+        shared_.damage_.add_unreadable_interval({std::string(key), key < table->interval.end
+                                                                       ? table->interval.end
+                                                                       : std::string(kKeyLimit)});
       }
       return std::nullopt;
     }

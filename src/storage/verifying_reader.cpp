@@ -68,7 +68,8 @@ std::optional<KeyInterval> VerifyingReader::scan_until_damage(
     };
     const Result<void> result = raw_reader_->scan_range(
         std::string(next_key), interval ? interval->begin : end, std::ref(visit_record));
-    if (is_stopped) {
+    // No damage can be recorded beyond the last key, but a damaged file may fail that scan too.
+    if (is_stopped || (!result && next_key >= kKeyLimit)) {
       return std::nullopt;
     }
     if (!result) {

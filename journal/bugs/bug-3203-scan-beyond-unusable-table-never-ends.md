@@ -1,0 +1,26 @@
+# Bug 3203: a scan beyond the keys of a table that does not open never ends
+
+Status: fixed.
+
+Found by `RandomDamage`, in one of about 900 runs. By its code, release 0.4.0 has it too.
+
+## Symptom
+
+The scan records one damaged key after another, each a byte longer, and `DAMAGED` grows without bound.
+
+## Cause
+
+A table of level 0 that does not open fails every scan, wherever that begins. The recorded interval ended at the table's largest key, or just after the
+failed key if that was larger.
+
+## Fix
+
+A failure beyond the table's keys records all remaining keys as unreadable. The store needs a replacement anyway.
+
+## Failed attempt
+
+That alone left the scan from `kKeyLimit`, whose interval is empty, in the same loop. A failure there now ends the scan.
+
+## Tests
+
+`RandomDamage`, whose seed 9 reaches that state in most runs.
