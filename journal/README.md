@@ -106,6 +106,7 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 - [The independent check of the promises](promise-check.md)
 - [Review of changed tests](test-review.md)
 - [Review of the tests that 0.4.0 changes](test-review-0.4.0.md)
+- [Review of the tests that 0.4.1 changes](test-review-0.4.1.md)
 - [Design review](design-review.md)
 - [Last checks of 0.3.0](final-checks.md)
 - [Checks of 0.4.0](checks-0.4.0.md)
