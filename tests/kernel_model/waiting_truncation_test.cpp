@@ -10,6 +10,7 @@
 #include <string>
 #include <tuple>
 
+#include "base/probe.h"
 #include "client/client_fixture.h"
 #include "kernel_model/linux/file_calls.h"
 #include "kernel_model/linux/page_cache.h"
@@ -71,6 +72,22 @@ class WaitingTruncation : public testing::TestWithParam<int> {
     mount_.get_machine().scheduler.get_current_thread().system_call =
         fmt::format("{} 0 0 0 0 0", call_number);
     return truncate_file(file_, kFileBytes - 1);
+  }
+
+  // The daemon answers the first GETXATTR, and receives no further request of the call.
+  void kill_truncation() {
+    Scheduler& scheduler = mount_.get_machine().scheduler;
+    Thread& thread = scheduler.get_current_thread();
+    start_thread([&] {
+      const Semaphore::Guard lock(scheduler, file_.get_inode().lock, /*is_exclusive=*/true);
+      scheduler.wait_until("truncation", [&] { return thread.wait_reason == "semaphore"; });
+      thread.signal = Signal::kFatal;
+      mount_.set_paused(true);
+    });
+    scheduler.sleep_for(1ms);
+    EXPECT_THAT(truncate_in_uncached_block(), FailsWith(std::errc::interrupted));
+    thread.signal = Signal::kNone;
+    mount_.set_paused(false);
   }
 
   void expect_no_stale_page_after_expiry(int call_number);
@@ -139,6 +156,47 @@ void WaitingTruncation::check_success_after_outage(CallInterface interface) {
   const std::string content = remote_.read_file("/d/file").value();
   EXPECT_EQ(content.size(), kFileBytes - 1);
   EXPECT_EQ(content.at(0), 'b');
+}
+
+// The write stands for the program that another thread has started with execve. Its announcement
+// must give the kernel the size that the other client has set.
+TEST_P(WaitingTruncation, IsNotContinuedByAWriteWithTheIdOfItsKilledThread) {
+  bool is_killed = false;
+  bool is_resized = false;
+  start_thread([&] {
+    Scheduler& scheduler = mount_.get_machine().scheduler;
+    kill_truncation();
+    is_killed = true;
+    scheduler.wait_until("remote truncation", [&] { return is_resized; });
+    const uint64_t exclusion_count = get_probe_counter("fuse.truncation_excludes_pages");
+    ASSERT_OK(write_file(file_, kPageBytes, "d"));
+    EXPECT_EQ(get_probe_counter("fuse.truncation_excludes_pages"), exclusion_count);
+    EXPECT_EQ(file_.get_inode().get_size_bytes(), kPageBytes + 1);
+  });
+  ASSERT_TRUE(cluster_.get_world().run_until([&] { return is_killed; }, 5s));
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 1}));
+  is_resized = true;
+  join_threads();
+}
+
+// The first GETXATTR of the second call precedes the lock of the inode, so it must exclude no page.
+TEST_P(WaitingTruncation, IsNotContinuedByTheSameCallOfALaterThread) {
+  start_thread([&] {
+    Scheduler& scheduler = mount_.get_machine().scheduler;
+    Thread& thread = scheduler.get_current_thread();
+    kill_truncation();
+    ++thread.start_ticks;
+    const uint64_t exclusion_count = get_probe_counter("fuse.truncation_excludes_pages");
+    start_thread([&] {
+      const Semaphore::Guard lock(scheduler, file_.get_inode().lock, /*is_exclusive=*/true);
+      scheduler.wait_until("truncation", [&] { return thread.wait_reason == "semaphore"; });
+      EXPECT_EQ(get_probe_counter("fuse.truncation_excludes_pages"), exclusion_count);
+    });
+    scheduler.sleep_for(1ms);
+    ASSERT_OK(truncate_in_uncached_block());
+    EXPECT_EQ(get_probe_counter("fuse.truncation_excludes_pages"), exclusion_count + 1);
+  });
+  join_threads();
 }
 
 INSTANTIATE_TEST_SUITE_P(KernelVersion, WaitingTruncation,

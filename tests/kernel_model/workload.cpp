@@ -396,6 +396,7 @@ void run_program(SimulatedMount& mount, SharedState& state, const WorkloadOption
     }
     if (std::exchange(scheduler.get_current_thread().signal, Signal::kNone) == Signal::kFatal) {
       program.close_all_descriptors();
+      ++scheduler.get_current_thread().start_ticks;
     }
   }
   program.close_all_descriptors();

@@ -25,7 +25,6 @@ namespace epochfs::fuse {
 
 Result<bool> WriteCoherence::announce_write(Request& request, client::Operation& operation,
                                             InodeId inode_id) {
-  request.precedes_truncation |= announced_truncations_.erase({inode_id, request.thread_id}) != 0;
   const KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode == nullptr || inode->open_count == 0) {
     return true;

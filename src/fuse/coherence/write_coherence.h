@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
@@ -192,8 +193,8 @@ class WriteCoherence : CoherenceContext {
   std::vector<ByteRange> written_back_ranges_;  // Of that file, during that write.
   absl::flat_hash_map<InodeId, AppendState> append_states_;
   absl::flat_hash_map<InodeId, uint64_t> lost_write_back_counts_;
-  // The files and threads whose GETXATTR will be repeated; see announce_truncation.
-  absl::btree_set<std::pair<InodeId, pid_t>> announced_truncations_;
+  // The calls whose GETXATTR will be repeated, by file and thread; see announce_truncation.
+  absl::btree_map<std::pair<InodeId, pid_t>, std::string> announced_truncations_;
   absl::flat_hash_map<InodeId, FillExclusion> fill_exclusions_;
   std::multimap<InodeId, ByteRange> unzeroed_ranges_;  // See fill_during_punch.
   // The latest fills of each mappable file, newest first.

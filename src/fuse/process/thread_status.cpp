@@ -58,17 +58,22 @@ bool contains_id(const std::vector<UserNamespace::IdRange>& ranges, uint32_t id)
   });
 }
 
-// Blocks while the thread is in execve.
-std::optional<uint32_t> read_task_flags(pid_t thread_id) {
-  constexpr int kFieldsBeforeFlags = 6;
+// `field_number` is as in proc_pid_stat(5). Blocks while the thread is in execve.
+std::optional<uint64_t> read_stat_field(pid_t thread_id, int field_number) {
+  constexpr int kFirstFieldAfterName = 3;
   std::string line;
   std::getline(system::open_thread_file(thread_id, "stat"), line, '\0');
   std::istringstream fields(line.substr(line.rfind(')') + 1));
-  for (int count = 0; count < kFieldsBeforeFlags; ++count) {
+  for (int number = kFirstFieldAfterName; number < field_number; ++number) {
     fields >> line;
   }
-  uint32_t flags = 0;
-  return fields >> flags ? std::optional(flags) : std::nullopt;
+  uint64_t value = 0;
+  return fields >> value ? std::optional(value) : std::nullopt;
+}
+
+std::optional<uint64_t> read_task_flags(pid_t thread_id) {
+  constexpr int kFlagsField = 9;
+  return read_stat_field(thread_id, kFlagsField);
 }
 
 }  // namespace
@@ -178,6 +183,11 @@ bool is_exiting_by_signal(pid_t thread_id) {
 bool may_be_io_uring_worker(pid_t thread_id) {
   constexpr uint32_t kWorkerFlag = 0x10;  // PF_IO_WORKER.
   return (read_task_flags(thread_id).value_or(kWorkerFlag) & kWorkerFlag) != 0;
+}
+
+std::optional<uint64_t> read_thread_start_ticks(pid_t thread_id) {
+  constexpr int kStartTimeField = 22;
+  return read_stat_field(thread_id, kStartTimeField);
 }
 
 bool is_waiting_for_inode_lock(pid_t thread_id) {

@@ -41,7 +41,8 @@ struct Thread {
   Duration scheduling_delay{};
 
   // What /proc shows.
-  std::string system_call;               // In the format of /proc/PID/syscall.
+  uint64_t start_ticks = 0;  // It grows when the thread stands for a successor with its id.
+  std::string system_call;   // In the format of /proc/PID/syscall.
   int write_call_number = SYS_pwrite64;  // The system call of its cached writes.
   int descriptor_flags = 0;              // Of the first argument of that call.
   std::set<std::string> paths;           // The arguments of that call whose walk has begun.

@@ -68,7 +68,8 @@ std::optional<std::string> make_thread_file(const Thread& thread, std::string_vi
     return fmt::format("flags: 0{:o}\n", thread.descriptor_flags);
   }
   if (name == "stat") {
-    return fmt::format("{} (program) {} 1 1 1 0 -1 0", thread.id, get_state(thread));
+    return fmt::format("{} (program) {} 1 1 1 0 -1 0 0 0 0 0 0 0 0 0 20 0 1 0 {}", thread.id,
+                       get_state(thread), thread.start_ticks);
   }
   if (name == "status") {
     return fmt::format("State: {}\nTgid: {}\nUid: {}\nSigPnd: {:x}\nSigBlk: 0\nCapEff: {:x}\n",
