@@ -105,7 +105,13 @@ class SessionClient final : public Client {
       return true;
     }
     const uint64_t block_count = get_block_count(inode->status.size_bytes());
-    return session->cache.get_mode({inode_id, kStatusPosition}) <
+    // An extension needs the space for a longer last page; see adjust_page_reservation.
+    const bool may_lack_space = inode->page_reservation != nullptr &&
+                                inode->status.size_bytes() % kBlockBytes != 0 &&
+                                !session->grants.get_unused_grant(get_shard_id(inode_id))
+                                     .covers(get_block_cost(kBlockBytes));
+    return may_lack_space ||
+           session->cache.get_mode({inode_id, kStatusPosition}) <
                (session->pipeline.has_edges() ? proto::LEASE_MODE_EDGE_BACKED
                                               : proto::LEASE_MODE_EXCLUSIVE) ||
            session->context.options.saves_each_mutation || has_watchers(inode_id) ||

@@ -391,6 +391,28 @@ TEST_P(FullFileSystem, AMountThatWaitsForSpaceReleasesItsCachedHolesForAnother) 
   cluster_.run_for(30s);
 }
 
+// The longer last page needs space, so the SETATTR waits while the file has a dirty page. No shard
+// has a leader meanwhile, so the session survives.
+TEST_P(FullFileSystem, AnExtensionThatWaitsForSpaceSucceedsAfterAnOutageOfAllServers) {
+  File& file = add_sparse_file(1, 0, "a");
+  fill_file_system();
+  run_thread([&] {
+    ASSERT_OK(truncate_file(file, 1));  // Acquires the leases for the next GETXATTR.
+    ASSERT_TRUE(store_byte(file, 0));
+  });
+  cluster_.crash_all_servers();
+  start_thread([&] {
+    machine_.scheduler.get_current_thread().system_call =
+        fmt::format("{} 0 0 0 0 0", SYS_ftruncate);
+    EXPECT_THAT(truncate_file(file, kPageBytes), Succeeds());
+  });
+  cluster_.run_for(3 * cluster_.get_options().lease_duration);
+  EXPECT_EQ(thread_count_, 1);
+  cluster_.restart_all_servers();
+  run_thread();
+  EXPECT_EQ(remote_.read_file(get_path(0)), "s" + std::string(kPageBytes - 1, '\0'));
+}
+
 INSTANTIATE_TEST_SUITE_P(KernelVersion, FullFileSystem,
                          testing::Values(kOldestVersion, kPruneVersion));
 
