@@ -1,7 +1,7 @@
 # Review of the tests that 0.4.1 changes
 
 An independent reviewer (a model), which wrote none of the changes, read each change to an existing test, checker or reproducer between 0.4.0 (edc627d0)
-and b87a712e. It compared the scripts of bugs 3001 to 3091 with the testers' originals. It ran nothing, so each verdict comes from the code.
+and 76b55585. It compared the scripts of bugs 3001 to 3091 with the testers' originals. It ran nothing, so each verdict comes from the code.
 
 ## Weaker than before
 
@@ -28,6 +28,7 @@ and b87a712e. It compared the scripts of bugs 3001 to 3091 with the testers' ori
 | a34840be | `RecordingProcess` | Each `close` after a change is a save. | Stricter. |
 | a34840be | `RecordingProcess` | A write of io_uring may fail with `EINTR` or `ESTALE`. | Only new seeds have such writes. The exemption is wider than the manual's, because it needs no resize by another mount. |
 | a34840be | The model's `/proc` files | They show the frames of reads, writes and truncations. | They follow the kernel. Existing seeds make no additional random draw. |
+| 5a7e213b | The model's threads | The successor of a killed thread has a later start time. | It follows the kernel. No assertion or seed changes, and a directed test covers an equal start time. |
 | a34840be | Two truncation tests of the kernel model | They also run through io_uring. | The native cases are unchanged. |
 | d61d9bf0 | `changes_through_io_uring_file_table_are_not_saved.py`, `linked_io_uring_append_overwrites_records.py` | Each has one more variant. | Stricter. |
 | cd681906 | `RocksDbStoreTest.EraseAllResetsHasAppliedBatchUntilAReplicatedKeyIsWritten` | Deleted. | Its flag was the cause of bug 3202, and is gone. `RaftDamage.RetiredFiles*` and that bug's script test the new rule. |
