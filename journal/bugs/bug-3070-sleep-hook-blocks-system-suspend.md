@@ -25,6 +25,9 @@ sleeps.
 
 `Suspend.KeepsAnOpenFileIfACallOpensASessionBeforeTheSleep`, `Suspend.ServesCachedCallsAfterTheLinkHasStopped`
 
+In one QEMU guest with Linux 6.12 and `pm_test=freezer`, two suspends beside a process that polled `stat` both froze all tasks. No suspend
+through systemd or NetworkManager was run.
+
 ## Cost
 
 A machine sleeps with its session if NetworkManager stops its link first, if it holds a file lock, or if a program uses the mount

@@ -1,6 +1,6 @@
 # Bug 3306: A saved file is lost silently, with every disk intact, after the edges' host names have moved
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), in 0.4.0.
 
@@ -18,6 +18,24 @@ Found by an independent tester (a model), in 0.4.0.
   `EdgeQuorumCounter::has_quorum` counts three empty disks as three expected answers. The known lead "a majority of the edges has no log" needs lost disks; this does not.
 - **Fix.** Record the disk ids, or require `has_majority_of_logs`, and otherwise wait for an eviction, as for an unexpected credential. Let a mount reconnect when a name's address changes.
 
+## Cause
+
+The session recorded only the credentials of its edges. The new machines had the same ones, so three empty disks counted as three
+answers.
+
+## Fix
+
+The session also records the disk ids. An edge with another id and without the client's log counts as a lost disk, and a recovery
+waits while those are a majority. It continues once the names lead to the old disks, or after an eviction. An edge now stores its id
+before it reports it. Requiring the client's log instead of the id was rejected, because an edge may forget a log without epochs.
+
 ## Tests
 
 `tests/reproducers/core/moved_edge_host_names_lose_saved_files.py`
+
+`SessionEnd.ARecoveryWaitsWhileAMajorityOfItsEdgesHasOtherDisks`
+
+## Cost
+
+If a majority of a dead mount's edges has really lost its disks, its session needs `admin evict`. A mount of 0.4.0 sends no disk
+ids, so it keeps the bug.

@@ -16,6 +16,12 @@ Found by an independent tester (a model), in 0.4.0.
 - **Cause.** `EdgeLink` connects only from the leader, and `EdgeRecovery::is_blocked` uses only its view. Mounts and shards have a relay for such a fault (F16); edges have none.
 - **Fix.** Relay the request through a follower, or hand over to one that reaches the edges. Ask the followers before an eviction.
 
+## Design, not built
+
+`EdgeLink` can ask a follower with a `RelayRequest` that names the edge's address. The follower must check that address against the
+map, and report the edge's credential with each reply, for the quorum and the revocations. The routes must be tried in parallel, or
+an eviction in a real cut is refused for 3 s per server. A handover would rotate the leadership during every cut.
+
 ## Tests
 
 `tests/reproducers/core/leader_without_route_to_edges_blocks_recovery.py`

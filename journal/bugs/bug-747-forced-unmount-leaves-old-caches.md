@@ -18,9 +18,12 @@ While the connection is aborted and its superblock exists, an invalidation compl
 replies. That delays recalls and the close of the session. The daemon still flushes, and then exits without closing the
 session if the mount stays in use. The superblock exists for as long as the connection has files in `fusectl`.
 
+Since 0.4.1, the package's helper runs `epochfs abort` before a forced unmount. It fails all requests and drops all pages, within 2 s.
+`test_a_forced_unmount_leaves_no_pages_to_open_files` in `tests/cluster/test_package.py` checks that.
+
 ## What remains
 
-`sendfile` and loads from a mapping still return old pages. Pages have no timeout, and the kernel rejects every
+Without that helper, `sendfile` and loads from a mapping still return old pages. Pages have no timeout, and the kernel rejects every
 notification after an abort (`fuse_notify`). Keeping the leases until the last user exits would block other mounts without
 limit.
 

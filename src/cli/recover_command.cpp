@@ -26,7 +26,7 @@ Result<void> recover_mount(const std::filesystem::path& path) {
   if (const nlohmann::json& discarded = report.at("discarded"); discarded.is_null()) {
     fmt::print("No epoch was discarded.\n");
   } else {
-    fmt::print("{}The mount is writable again. Files that were open must be reopened.\n",
+    fmt::print("{}The mount is writable again. Open files that still give EIO must be reopened.\n",
                mount::format_discarded_epochs(discarded));
   }
   return {};

@@ -25,6 +25,7 @@ void add_suspend_commands(CLI::App& parent) {
       ->add_flag("--keep-session", *keeps_session,
                  "Keep the session, because the network stops before the programs do");
   add_command("resume", "Tell a suspended mount that the machine is awake");
+  add_command("abort", "Fail all calls on a mount and drop its cached pages, before `umount -f`");
 }
 
 }  // namespace epochfs::cli

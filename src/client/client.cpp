@@ -193,6 +193,11 @@ class SessionClient final : public Client {
     return sessions_.get_discard_count();
   }
 
+  [[nodiscard]] bool may_discard_affect_descriptor(InodeId inode_id,
+                                                   bool is_writable) const override {
+    return sessions_.may_discard_affect_descriptor(inode_id, is_writable);
+  }
+
   std::optional<DiscardedEpochs> acknowledge_discarded_epochs() override {
     return sessions_.acknowledge_discarded_epochs();
   }

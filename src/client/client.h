@@ -197,6 +197,10 @@ class Client {
   // Increases whenever epochs are discarded. Descriptors opened before that must fail with EIO.
   // Thread-safe.
   [[nodiscard]] virtual uint64_t get_discard_count() const = 0;
+  // Whether such a descriptor must fail even after the acknowledgement: the unacknowledged discard
+  // has changed its file, or a write could rely on the lost permissions or position of a directory.
+  [[nodiscard]] virtual bool may_discard_affect_descriptor(InodeId inode_id,
+                                                           bool is_writable) const = 0;
   // Returns the discarded epochs, if any, and accepts mutations again.
   virtual std::optional<DiscardedEpochs> acknowledge_discarded_epochs() = 0;
 
@@ -240,6 +244,8 @@ struct ClientCallbacks {
   // program has reached one of them, or anything beneath it, may give access afterwards. Runs after
   // the invalidation of the UpperCache, and before the next session opens.
   std::function<void(const absl::btree_set<InodeId>&)> on_access_discarded;
+  // Runs at the same time, with the other existing objects that discarded epochs had changed.
+  std::function<void(const absl::btree_set<InodeId>&)> on_changes_discarded;
   // While this holds, the session stays on its home shard and is not idle. By default each
   // reference counts.
   std::function<bool()> has_open_files;

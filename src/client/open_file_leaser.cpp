@@ -25,7 +25,7 @@ OpenFileLeaser::OpenFileLeaser(Runtime& runtime, OperationQueue& operations,
       max_operation_count_(knows_open_files ? kMaxOperationCount : kMaxSpeculativeOperationCount),
       remaining_ids_(std::move(inode_ids)),
       outdated_count_(remaining_ids_.size()),
-      update_deadline_(runtime.get_time() + kUpdateTimeout) {
+      update_deadline_(runtime.get_time() + (knows_open_files ? kUpdateTimeout : Duration())) {
   start_operations();
   if (upper_cache == nullptr) {
     return;

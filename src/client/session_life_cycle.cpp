@@ -61,7 +61,13 @@ SessionLifeCycle::SessionLifeCycle(Runtime& runtime, ClientOptions options,
   open_session();
 }
 
+bool SessionLifeCycle::may_discard_affect_descriptor(InodeId inode_id, bool is_writable) const {
+  return history_loss_ || !gate_.discarded_changes || lost_page_file_ids_.contains(inode_id) ||
+         gate_.discarded_changes->may_affect_descriptor(inode_id, is_writable);
+}
+
 std::optional<DiscardedEpochs> SessionLifeCycle::acknowledge_discarded_epochs() {
+  lost_page_file_ids_.clear();
   if (!history_loss_) {
     gate_.discarded_changes.reset();
   }
@@ -420,6 +426,10 @@ void SessionLifeCycle::release_session(Sequence committed_sequence) {
         inode_ids && callbacks_.on_access_discarded) {
       callbacks_.on_access_discarded(*inode_ids);
     }
+    if (const auto inode_ids = std::exchange(discarded_change_ids_, {});
+        !inode_ids.empty() && callbacks_.on_changes_discarded) {
+      callbacks_.on_changes_discarded(inode_ids);
+    }
     if (!gate_.is_shutting_down && !history_loss_) {
       open_session();
     }
@@ -444,6 +454,11 @@ void SessionLifeCycle::record_discarded_epochs(Sequence committed_sequence) {
   gate_.discarded_changes.emplace(lost, message);
   discarded_access_ids_ = select_revoked_objects(
       lost, session_->access_grants.list_directories_after(committed_sequence));
+  for (const proto::ObjectChange& change : lost.objects()) {
+    if (change.has_expected_version() && references_.contains(change.inode_id())) {
+      discarded_change_ids_.insert(change.inode_id());
+    }
+  }
   discarded_ = std::move(report);
   ++discard_count_;
 }
@@ -455,6 +470,7 @@ void SessionLifeCycle::report_lost_pages(InodeId inode_id, const std::optional<E
   const std::string reason = error && session_ ? "their write-back failed: " + error->message
                                                : end_reason_.value_or(kExpiryReason);
   const std::string path = fmt::format("<inode {}>", inode_id);
+  lost_page_file_ids_.insert(inode_id);
   if (!discarded_) {
     ++store_discard_count_;
     discarded_ = {.reason = reason};

@@ -41,6 +41,7 @@ class SessionLifeCycle {
 
   void report_lost_pages(InodeId inode_id, const std::optional<Error>& error);
   [[nodiscard]] uint64_t get_discard_count() const { return discard_count_; }
+  [[nodiscard]] bool may_discard_affect_descriptor(InodeId inode_id, bool is_writable) const;
   std::optional<DiscardedEpochs> acknowledge_discarded_epochs();
   [[nodiscard]] LockReclaimer& get_lock_reclaimer() { return lock_reclaimer_; }
   [[nodiscard]] const LockReclaimer& get_lock_reclaimer() const { return lock_reclaimer_; }
@@ -103,6 +104,8 @@ class SessionLifeCycle {
   bool is_recovery_cancelled_ = false;
   std::optional<DiscardedEpochs> discarded_;
   std::optional<absl::btree_set<InodeId>> discarded_access_ids_;  // For `on_access_discarded`.
+  absl::btree_set<InodeId> discarded_change_ids_;                 // For `on_changes_discarded`.
+  absl::btree_set<InodeId> lost_page_file_ids_;                   // Since the last acknowledgement.
   std::atomic<uint64_t> discard_count_ = 0;
   uint64_t store_discard_count_ = 0;
   LockReclaimer lock_reclaimer_{runtime_, operations_};

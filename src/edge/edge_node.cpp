@@ -219,6 +219,7 @@ class EdgeService final : public EdgeNode {
     SessionLog& log = *peer.attached_log;
     const Sequence end_sequence = log.get_end_sequence();
     const auto send_progress = [this, &peer, &log, request_id, end_sequence] {
+      is_disk_id_stored_ = true;
       log.synced_sequence = std::max(log.synced_sequence, end_sequence);
       proto::Message reply;
       reply.set_request_id(request_id);
@@ -229,7 +230,8 @@ class EdgeService final : public EdgeNode {
       reply.mutable_edge_progress()->set_fence_id(log.is_fenced ? log.fence_id : 0);
       peer.connection->send_message(std::move(reply));
     };
-    if (log.get_durable_sequence() == end_sequence) {
+    // The session records the disk id, so a restart must not choose another one.
+    if (log.get_durable_sequence() == end_sequence && is_disk_id_stored_) {
       send_progress();
     } else {
       store_.sync_changes(peer.lifetime.guard_callback(send_progress));
@@ -308,6 +310,7 @@ class EdgeService final : public EdgeNode {
   WriterTracker writers_{runtime_.get_time()};
   std::map<uint64_t, Peer> peers_;
   uint64_t next_peer_id_ = 0;
+  bool is_disk_id_stored_ = false;  // Each record has it, so this follows the first synced one.
   Lifetime lifetime_;
 };
 

@@ -15,7 +15,7 @@ namespace epochfs {
 inline constexpr uint64_t kMaxLockOffset = uint64_t{1} << 63U;
 // Limits on one LockRequest.
 inline constexpr int kMaxRetainedLockRangeCount = 16384;
-inline constexpr int kMaxLockClaimCount = 1024;
+inline constexpr int kMaxLockClaimCount = 8192;  // 1,024 before release 0.4.1.
 inline constexpr int kMaxPreviousSessionCount = 64;
 // From this format version on, every leader records what a reclaim of locks relies on.
 inline constexpr uint32_t kLockReclaimFormatVersion = 4;

@@ -95,6 +95,7 @@ void handle_recover(fuse::FuseAdapter& adapter, const ControlRequest& request,
     on_reply(make_error(std::errc::io_error, "{}", *loss));
     return;
   }
+  adapter.restore_open_files();
   json report = {{"discarded", nullptr}};
   if (const auto discarded = adapter.get_client().acknowledge_discarded_epochs()) {
     spdlog::info("acknowledged a discard of epoch_count={}", discarded->epoch_count);

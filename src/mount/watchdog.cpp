@@ -111,6 +111,12 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(const system::MountEntry& moun
   return std::unique_ptr<Watchdog>(new Watchdog(process_id));
 }
 
+void Watchdog::abort_connection() const {
+  kill(process_id_, kParentDeathSignal);
+  siginfo_t info{};
+  waitid(P_PID, process_id_, &info, WEXITED | WNOWAIT);  // The destructor reaps it.
+}
+
 Watchdog::~Watchdog() {
   kill(process_id_, SIGKILL);
   waitpid(process_id_, nullptr, 0);

@@ -29,6 +29,9 @@ class Watchdog {
   // Ends the child without an abort.
   ~Watchdog();
 
+  // Makes the child act as if this process had died, and waits until it has.
+  void abort_connection() const;
+
  private:
   explicit Watchdog(pid_t process_id) : process_id_(process_id) {}
 

@@ -32,6 +32,8 @@ class ByteStream {
   virtual void wait_until_ready(IoDirection direction, Task task) = 0;
   // No wait may be pending.
   [[nodiscard]] virtual Result<void> set_executor(const asio::any_io_executor& executor) = 0;
+  // See Connection::get_local_host_id.
+  [[nodiscard]] virtual uint64_t get_local_host_id() const { return 0; }
   // Only the destructor may follow.
   virtual void close() = 0;
 };

@@ -32,6 +32,7 @@ class NetworkConnection final : public Connection {
   }
   [[nodiscard]] uint64_t get_sent_bytes() const override { return counters_->sent_bytes; }
   [[nodiscard]] uint64_t get_received_bytes() const override { return counters_->received_bytes; }
+  [[nodiscard]] uint64_t get_local_host_id() const override { return counters_->local_host_id; }
 
  private:
   [[nodiscard]] std::shared_ptr<Channel> find_channel() const;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <boost/asio/ip/tcp.hpp>
+#include <cstring>
 
 namespace epochfs::net {
 namespace {
@@ -51,6 +52,17 @@ class SocketStream final : public ByteStream {
     }
     socket_.non_blocking(true);
     return {};
+  }
+
+  [[nodiscard]] uint64_t get_local_host_id() const override {
+    boost::system::error_code error;
+    const auto local = socket_.local_endpoint(error);
+    asio::ip::tcp::endpoint endpoint;
+    if (error || protocol_.family() == AF_UNIX) {
+      return 0;
+    }
+    std::memcpy(endpoint.data(), local.data(), local.size());
+    return std::hash<std::string>()(endpoint.address().to_string());
   }
 
   void close() override {

@@ -24,6 +24,7 @@ TlsStream::TlsStream(const TlsContext& context, Side side, std::unique_ptr<ByteS
       executor_(std::move(executor)),
       counters_(std::move(counters)),
       session_(SSL_new(context.settings.get())) {
+  counters_->local_host_id = stream_->get_local_host_id();
   BIO* bio = BIO_new(get_bio_method());
   CHECK(session_ != nullptr && bio != nullptr);
   BIO_set_data(bio, this);

@@ -14,6 +14,7 @@ namespace epochfs::net {
 struct TrafficCounters {
   std::atomic<uint64_t> sent_bytes = 0;
   std::atomic<uint64_t> received_bytes = 0;
+  std::atomic<uint64_t> local_host_id = 0;  // Of the stream that carries them.
 };
 
 // Non-blocking TLS over a ByteStream. Thread-safe, so that any thread can write without handing the

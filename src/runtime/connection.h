@@ -66,6 +66,8 @@ class Connection {
   // Bytes written to and read from the network, after compression.
   [[nodiscard]] virtual uint64_t get_sent_bytes() const = 0;
   [[nodiscard]] virtual uint64_t get_received_bytes() const = 0;
+  // A hash of the IP address of this end. 0 if it has none yet.
+  [[nodiscard]] virtual uint64_t get_local_host_id() const { return 0; }
 };
 
 }  // namespace epochfs

@@ -42,6 +42,31 @@ TEST(Expiry, DiscardedEpochsFailMutationsUntilTheyAreAcknowledged) {
   ASSERT_OK(writer.create_file("/d/later"));
 }
 
+TEST(Expiry, ADiscardAffectsOnlyTheDescriptorsThatCanDependOnIt) {
+  for (const bool closes_directory : {false, true}) {
+    SimulatedCluster cluster;
+    TestClient& writer = add_writer(cluster, "/d");
+    const InodeId changed_id = writer.create_file("/d/changed").value();
+    const InodeId unchanged_id = writer.create_file("/d/unchanged").value();
+    ASSERT_OK(writer.flush_mutations());
+    cluster.isolate_host(writer.get_address());
+    ASSERT_OK(writer.write_file("/d/changed", 0, "lost"));
+    ASSERT_OK(writer.create_directory("/d/lost"));
+    if (closes_directory) {
+      ASSERT_OK(writer.set_attributes("/d", {.mode = 0700}));
+    }
+    cluster.run_for(30s);
+    cluster.heal_all_cuts();
+    ASSERT_THAT(writer.flush_mutations(), FailsWith(std::errc::io_error));
+
+    const Client& client = writer.get_client();
+    EXPECT_TRUE(client.may_discard_affect_descriptor(changed_id, /*is_writable=*/false));
+    EXPECT_FALSE(client.may_discard_affect_descriptor(unchanged_id, /*is_writable=*/false));
+    EXPECT_EQ(client.may_discard_affect_descriptor(unchanged_id, /*is_writable=*/true),
+              closes_directory);
+  }
+}
+
 TEST(Expiry, ReadsThatPrecedeAMutationOfDiscardedStateFailWithEio) {
   SimulatedCluster cluster;
   TestClient& writer = add_writer(cluster, "/d");

@@ -70,6 +70,16 @@ TEST_P(LockReclaim, ALockSurvivesExpiriesAndRestarts) {
   EXPECT_TRUE(try_lock(other_, get_lock(0)));
 }
 
+TEST_P(LockReclaim, AnAbandonedWaitDoesNotPreventIt) {
+  ASSERT_TRUE(try_lock(holder_, get_lock(0)));
+  other_.set_timeout(1s);
+  EXPECT_THAT(run_lock(other_, get_lock(0), LockAction::kWait), FailsWith(std::errc::timed_out));
+  cluster_.run_for(1s);
+  expire_holder();
+  heal_cut();
+  ASSERT_OK(check_handle(1));
+}
+
 TEST_P(LockReclaim, AConflictingLockThatWasReleasedPreventsIt) {
   ASSERT_TRUE(try_lock(holder_, get_lock(0)));
   expire_holder();

@@ -104,6 +104,25 @@ TEST_F(SessionEnd, ARecoveryWaitsWhileItReachesTheEdgesOfAnotherSite) {
   EXPECT_EQ(reader_.read_file("/d/saved"), content_);
 }
 
+TEST_F(SessionEnd, ARecoveryWaitsWhileAMajorityOfItsEdgesHasOtherDisks) {
+  get_edge(2).crash_host();
+  save_file_on_edges();
+  writer_.crash_client();
+  std::vector<SimulatedHost::Disk> disks;
+  for (const uint32_t edge_index : {0, 1}) {
+    get_edge(edge_index).crash_host();
+    disks.push_back(get_edge(edge_index).back_up_disk());
+    get_edge(edge_index).replace_disk({});
+    get_edge(edge_index).restart_host();
+  }
+  get_edge(2).restart_host();
+  cluster_.run_for(60s);
+  get_edge(0).crash_host();
+  get_edge(0).replace_disk(disks[0]);
+  get_edge(0).restart_host();
+  EXPECT_EQ(reader_.read_file("/d/saved"), content_);
+}
+
 TEST_F(SessionEnd, OtherEdgesReplaceLostOnesWhoseCredentialsAreRevoked) {
   writer_.crash_client();
   resolve_edges_to_site(1);

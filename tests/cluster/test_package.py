@@ -217,6 +217,25 @@ def test_shutdown_unit_flushes_and_ends_a_busy_mount(prefix, shared_cluster, tmp
     assert (shared_cluster.mounts[0] / "directory").is_dir()
 
 
+@needs_root
+def test_a_forced_unmount_leaves_no_pages_to_open_files(prefix, shared_cluster, tmp_path):
+    mount = tmp_path / "mount"
+    mount.mkdir()
+    (shared_cluster.mounts[0] / "forced").write_text("old")
+    subprocess.run(make_mount_command(shared_cluster, mount), check=True)
+    with ExitStack() as stack:
+        stack.callback(subprocess.run, ["umount", "-icql", mount])
+        source = os.open(mount / "forced", os.O_RDONLY)
+        stack.callback(os.closerange, source, source + 1)  # Ignores the error of the close.
+        target = stack.enter_context(open("/dev/null", "wb")).fileno()
+        assert os.sendfile(target, source, 0, 3) == 3
+
+        subprocess.run([prefix / "sbin/umount.fuse.epochfs", mount, "-f"])
+
+        with pytest.raises(OSError):
+            os.sendfile(target, source, 0, 3)
+
+
 def test_package_includes_the_known_issues_and_the_changelog(prefix):
     assert {"known-issues.md", "CHANGELOG.md"} <= set(os.listdir(prefix / "share/doc/epochfs"))
 

@@ -54,8 +54,8 @@ CallOutcome RecordingClient::perform_call(client::Operation& operation, const Fi
   CallEvent event{.call = call,
                   .outcome = pending != nullptr ? make_pending_outcome(*pending) : outcome,
                   .is_pending = pending != nullptr,
-                  .uses_expired_reference =
-                      reference_session_id != 0 && reference_session_id != status.session_id};
+                  .uses_expired_reference = !has_suspended_ && reference_session_id != 0 &&
+                                            reference_session_id != status.session_id};
   event.outcome.start_index = std::min(operation_start_index_, get_history_size());
   if (call.is_mutation() && event.outcome.is_success() &&
       status.accepted_sequence != earlier_sequence) {
@@ -110,6 +110,13 @@ void RecordingClient::acknowledge_discarded_epochs() {
   if (auto discarded = client_.get_client().acknowledge_discarded_epochs()) {
     record_event(0, 0, DiscardAcknowledgedEvent{std::move(*discarded)});
   }
+}
+
+void RecordingClient::suspend_session(Duration duration) {
+  TRACE_SIMULATION(spdlog::level::debug, world_, "{} suspends", client_.get_address());
+  has_suspended_ = true;
+  ++recording_.suspend_count;
+  client_.get_client().suspend_session({.max_duration = duration}, [](const Result<void>&) {});
 }
 
 void RecordingClient::start_shutdown() {

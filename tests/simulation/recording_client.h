@@ -19,6 +19,7 @@ struct Recording {
   History history;
   std::set<SessionId> session_ids;
   std::map<std::string, uint64_t> home_shard_move_counts;  // By client address.
+  uint64_t suspend_count = 0;
   LockChecker locks;
   // Runs within the attempt of a save that succeeded before the datacenter's commit.
   std::function<void(const std::string& client_address)> on_edge_save = [](const std::string&) {};
@@ -45,6 +46,8 @@ class RecordingClient {
   Result<void> perform_save(client::Operation& operation, bool is_flush,
                             std::optional<size_t>& start_index);
   void acknowledge_discarded_epochs();
+  // From now on, no reference may expire.
+  void suspend_session(Duration duration);
   // Records the shutdown as a save, then acknowledges any loss and destroys the client.
   void start_shutdown();
 
@@ -62,6 +65,7 @@ class RecordingClient {
   SimulatedWorld& world_;
   Recording& recording_;
   WriteBackHandler on_write_back_ = [](const std::vector<KeyRange>&) {};
+  bool has_suspended_ = false;
   size_t operation_start_index_ = SIZE_MAX;
   std::shared_ptr<bool> is_repeated_;  // Of the pending mutation that the current attempt has made.
   // The `return_index` of each pending mutation.

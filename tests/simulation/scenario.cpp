@@ -200,6 +200,12 @@ Scenario draw_scenario(uint64_t seed) {
   if (random.draw_chance(50)) {
     scenario.client.session_idle_timeout = Duration::zero();
   }
+  if (seed >= kFirstSuspendSeed && seed < kFirstSuspendSeed + kSuspendSeedCount) {
+    scenario.has_suspends = scenario.has_short_isolations = true;
+    scenario.faults.clear();
+    scenario.fault_count = scenario.faulty_message_type_percent = 0;
+    scenario.client.knows_open_files = false;  // Each reference counts.
+  }
   return scenario;
 }
 

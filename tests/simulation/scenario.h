@@ -81,6 +81,8 @@ struct Scenario {
   uint32_t faulty_message_type_percent = 0;  // See MessageFaults.
   // Only without `faults`. Clients and sites are cut off for less than the lease.
   bool has_short_isolations = false;
+  // Only with `has_short_isolations`. Clients suspend and resume, which must change no answer.
+  bool has_suspends = false;
   uint32_t membership_change_count = 0;
   // Until then the servers report only the first format version, as in a rolling upgrade.
   Duration upgrade_time{0};
@@ -91,6 +93,10 @@ struct Scenario {
     return epochfs::get_session_timeout(cluster.lease_duration);
   }
 };
+
+// These seeds have `has_suspends`.
+inline constexpr uint64_t kFirstSuspendSeed = 900'000'000;
+inline constexpr uint64_t kSuspendSeedCount = 100'000'000;
 
 [[nodiscard]] SimulatedClusterOptions draw_cluster_options(SeededRandom& random);
 [[nodiscard]] Scenario draw_scenario(uint64_t seed);

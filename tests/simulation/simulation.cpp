@@ -216,7 +216,7 @@ class Simulation {
   }
 
   Result<void> check_no_expiry() const {
-    uint64_t expected_session_count = clients_.size();
+    uint64_t expected_session_count = clients_.size() + recording_.suspend_count;
     for (const auto& [address, move_count] : recording_.home_shard_move_counts) {
       expected_session_count += move_count;
     }

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/probe.h"
+#include "simulation/scenario.h"
 
 namespace epochfs {
 namespace {
@@ -39,6 +40,14 @@ TEST_P(Simulation, KeepsAllPromises) {
 TEST_P(Simulation, SnapshotsEqualTheReferenceModel) {
   const uint64_t first_seed = kFirstSnapshotSeed + GetParam();
   for (uint64_t seed = first_seed; seed < first_seed + (kSeedsPerGroup / 5); ++seed) {
+    const Result<SimulationSummary> summary = run_simulation(seed);
+    EXPECT_TRUE(summary) << summary.error().message << "\nReplay it with: simulate -v " << seed;
+  }
+}
+
+TEST_P(Simulation, SuspendsChangeNoAnswer) {
+  const uint64_t first_seed = kFirstSuspendSeed + GetParam();
+  for (uint64_t seed = first_seed; seed < first_seed + (kSeedsPerGroup / 10); ++seed) {
     const Result<SimulationSummary> summary = run_simulation(seed);
     EXPECT_TRUE(summary) << summary.error().message << "\nReplay it with: simulate -v " << seed;
   }

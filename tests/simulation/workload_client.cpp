@@ -10,6 +10,7 @@ namespace epochfs {
 namespace {
 
 constexpr size_t kMaxHandleCount = 4;
+constexpr int kSuspendCount = 12;
 constexpr Duration kMaxActionInterval = std::chrono::milliseconds(10);
 constexpr Duration kUsualLockDuration = std::chrono::milliseconds(300);
 constexpr uint64_t kLockedByteCount = 4;
@@ -51,6 +52,15 @@ WorkloadClient::WorkloadClient(SimulatedCluster& cluster, Recording& recording,
   for (Thread& thread : threads_) {
     thread.remaining_burst_length = options_.max_burst_length;
     schedule_action(thread);
+  }
+  // The last one ends early enough for the release of its files.
+  for (int count = 0; scenario.has_suspends && count < kSuspendCount; ++count) {
+    SeededRandom& random = world_.get_random();
+    get_test_client().get_process().start_timer(
+        random.draw_duration(Duration(0), scenario.duration / 2),
+        [this, duration = random.draw_duration(Duration(0), scenario.duration / 10)] {
+          client_.suspend_session(duration);
+        });
   }
 }
 

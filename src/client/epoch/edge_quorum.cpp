@@ -110,6 +110,15 @@ EdgeQuorum::CredentialIds EdgeQuorum::list_credential_ids() const {
   return credential_ids;
 }
 
+EdgeQuorum::CredentialIds EdgeQuorum::list_disk_ids() const {
+  CredentialIds disk_ids;
+  for (const std::string& address : addresses_) {
+    disk_ids.push_back(
+        (*std::ranges::find(streams_, address, &EdgeStream::get_address))->get_disk_id());
+  }
+  return disk_ids;
+}
+
 void EdgeQuorum::update_attachment() {
   const bool is_outdated = addresses_ != assigned_addresses_;
   if (is_outdated && state_ == State::kDetached) {
@@ -127,7 +136,8 @@ void EdgeQuorum::update_attachment() {
     } else if (state_ == State::kDraining) {
       state_ = State::kAttached;
     }
-    if (state_ == State::kAttached && list_credential_ids() != sent_credential_ids_) {
+    if (state_ == State::kAttached &&
+        (list_credential_ids() != sent_credential_ids_ || list_disk_ids() != sent_disk_ids_)) {
       send_attachment(true);
     }
   } else if (state_ == State::kAttached && !detach_timer_.is_pending()) {
@@ -151,6 +161,7 @@ void EdgeQuorum::start_draining() {
 
 void EdgeQuorum::send_attachment(bool is_attached) {
   sent_credential_ids_ = list_credential_ids();
+  sent_disk_ids_ = list_disk_ids();
   std::ranges::replace_if(
       recorded_credential_ids_,
       [&](uint64_t credential_id) {
@@ -165,6 +176,7 @@ void EdgeQuorum::send_attachment(bool is_attached) {
   request.mutable_edge_addresses()->Assign(addresses_.begin(), addresses_.end());
   request.mutable_edge_credential_ids()->Assign(sent_credential_ids_.begin(),
                                                 sent_credential_ids_.end());
+  request.mutable_edge_disk_ids()->Assign(sent_disk_ids_.begin(), sent_disk_ids_.end());
   context_.link.send_request(
       std::move(message), Channel::kControl,
       std::bind_front(&EdgeQuorum::receive_attachment_reply, this, change_number_));

@@ -63,6 +63,7 @@ class EdgeQuorum {
   [[nodiscard]] absl::InlinedVector<EdgeStream*, 5> list_connected_streams() const;
   // Returns the credential that has answered last at each of `addresses_`, or 0.
   [[nodiscard]] CredentialIds list_credential_ids() const;
+  [[nodiscard]] CredentialIds list_disk_ids() const;  // The same for the disks.
   void send_epochs_to_first(size_t edge_count);
   void update_attachment();
   void start_draining();
@@ -78,6 +79,7 @@ class EdgeQuorum {
   std::vector<std::string> addresses_;           // Of `streams_`.
   std::vector<std::string> assigned_addresses_;  // By the latest cluster map.
   CredentialIds sent_credential_ids_;            // Of the latest SetEdgeAttachmentRequest.
+  CredentialIds sent_disk_ids_;                  // The same.
   CredentialIds recorded_credential_ids_;  // Those of them that the coordinator is known to have.
   State state_ = State::kDetached;
   Sequence released_sequence_ = 0;

@@ -34,6 +34,7 @@ class EdgeStream {
   [[nodiscard]] const std::string& get_address() const { return address_; }
   // Of the edge that has answered last. 0 before the first answer.
   [[nodiscard]] uint64_t get_credential_id() const { return credential_id_; }
+  [[nodiscard]] uint64_t get_disk_id() const { return disk_id_; }
   [[nodiscard]] bool has_same_edge(const EdgeStream& other) const {
     return disk_id_ != 0 && disk_id_ == other.disk_id_ && credential_id_ == other.credential_id_;
   }

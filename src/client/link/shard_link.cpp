@@ -74,6 +74,7 @@ uint64_t ShardLink::send_request(proto::Message message, Channel channel, ReplyH
   message.set_request_id(request_id);
   Request& request = requests_[request_id];
   request.transfer_bytes = message.ByteSizeLong() + expected_reply_bytes;
+  request.is_download = expected_reply_bytes != 0;
   request.message = std::make_shared<const proto::Message>(std::move(message));
   request.channel = channel;
   request.on_reply = std::move(on_reply);
@@ -210,19 +211,38 @@ uint64_t ShardLink::count_bulk_bytes() const {
                          });
 }
 
-void ShardLink::replace_control_connection() {
-  PROBE("client.control_connection_replaced");
-  bulk_bytes_at_replacement_ = count_bulk_bytes();
-  closed_sent_bytes_ += lanes_.front().connection->get_sent_bytes();
-  closed_received_bytes_ += lanes_.front().connection->get_received_bytes();
-  lanes_.front() = open_lane(/*is_bulk=*/false);
-  send_history_check(*lanes_.front().connection);
+// After a change of this host's address, the old connections would only time out.
+void ShardLink::replace_stranded_connections() {
+  const uint64_t host_id = lanes_.front().connection->get_local_host_id();
+  for (size_t index = 1; index < lanes_.size(); ++index) {
+    if (const uint64_t lane_host_id = lanes_[index].connection->get_local_host_id();
+        host_id != 0 && lane_host_id != 0 && lane_host_id != host_id) {
+      PROBE("client.bulk_connection_replaced");
+      replace_connection(index);
+    }
+  }
+}
+
+void ShardLink::replace_connection(size_t lane_index) {
+  Lane& lane = lanes_[lane_index];
+  closed_sent_bytes_ += lane.connection->get_sent_bytes();
+  closed_received_bytes_ += lane.connection->get_received_bytes();
+  lane = open_lane(/*is_bulk=*/lane_index != 0);
+  if (lane_index == 0) {
+    send_history_check(*lane.connection);
+  }
   for (auto& [request_id, request] : requests_) {
-    if (request.lane_index == 0) {
+    if (request.lane_index == lane_index) {
       request.lane_index.reset();
       transmit_request(request);
     }
   }
+}
+
+void ShardLink::replace_control_connection() {
+  PROBE("client.control_connection_replaced");
+  bulk_bytes_at_replacement_ = count_bulk_bytes();
+  replace_connection(0);
   if (handlers_.on_reconnecting) {
     handlers_.on_reconnecting();
   }
@@ -269,12 +289,27 @@ void ShardLink::transmit_request(Request& request) {
   if (lanes_.empty() || request.lane_index || (is_bulk && !is_leader_confirmed_)) {
     return;
   }
-  const auto lane = is_bulk ? std::ranges::min_element(lanes_.begin() + 1, lanes_.end(), {},
-                                                       &Lane::outstanding_bytes)
-                            : lanes_.begin();
-  request.lane_index = lane - lanes_.begin();
-  lane->outstanding_bytes += request.transfer_bytes;
-  lane->connection->send_shared_message(request.message);
+  request.lane_index = is_bulk ? select_bulk_lane(request.is_download) : 0;
+  Lane& lane = lanes_[*request.lane_index];
+  lane.outstanding_bytes += request.transfer_bytes;
+  lane.is_downloading = request.is_download;
+  lane.connection->send_shared_message(request.message);
+}
+
+// A connection carries one direction at a time, because the acknowledgement of an upload would
+// follow all requested data. If the other direction has every connection, this one gets another.
+size_t ShardLink::select_bulk_lane(bool is_download) {
+  const auto get_cost = [=](const Lane& lane) {
+    return std::pair(lane.outstanding_bytes != 0 && lane.is_downloading != is_download,
+                     lane.outstanding_bytes);
+  };
+  const auto lane = std::ranges::min_element(lanes_.begin() + 1, lanes_.end(), {}, get_cost);
+  if (!get_cost(*lane).first || lanes_.size() > 2 * options_.bulk_connection_count) {
+    return lane - lanes_.begin();
+  }
+  PROBE("client.bulk_connection_added");
+  open_lanes(lanes_.size() + 1);
+  return lanes_.size() - 1;
 }
 
 void ShardLink::receive_message(proto::Message message) {
@@ -358,7 +393,9 @@ void ShardLink::confirm_leader() {
   if (!relayed_leader_id_) {
     repeated_hint_.reset();
   }
-  bulk_bytes_at_replacement_.reset();
+  if (std::exchange(bulk_bytes_at_replacement_, std::nullopt) && !lanes_.empty()) {
+    replace_stranded_connections();
+  }
   probe_connections_.clear();
   const bool is_reconnection = last_leader_id_.has_value();
   probe_target_id_ = last_leader_id_ = search_.get_candidate_id();

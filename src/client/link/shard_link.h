@@ -102,6 +102,7 @@ class ShardLink {
     Channel channel = Channel::kControl;
     ReplyHandler on_reply;
     uint64_t transfer_bytes = 0;
+    bool is_download = false;
     std::optional<size_t> lane_index;  // Set once sent.
   };
 
@@ -109,15 +110,18 @@ class ShardLink {
   struct Lane {
     std::unique_ptr<Connection> connection;
     uint64_t outstanding_bytes = 0;
+    bool is_downloading = false;  // The direction of `outstanding_bytes`.
   };
 
   void connect_to_candidate();
   void open_lanes(size_t lane_count);
   [[nodiscard]] Lane open_lane(bool is_bulk);
+  [[nodiscard]] size_t select_bulk_lane(bool is_download);
   [[nodiscard]] bool has_bulk_transfers() const;
   // The traffic of the bulk connections in both directions, with keepalives.
-  // Received on the current control connection.
   [[nodiscard]] uint64_t count_bulk_bytes() const;
+  void replace_stranded_connections();
+  void replace_connection(size_t lane_index);
   void replace_control_connection();
   [[nodiscard]] std::unique_ptr<Connection> connect_to_server(ServerId server_id, bool is_bulk);
   void send_history_check(Connection& connection);

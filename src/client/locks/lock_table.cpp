@@ -15,10 +15,25 @@ namespace {
 constexpr std::array kLockFamilies = {proto::LOCK_FAMILY_FCNTL, proto::LOCK_FAMILY_FLOCK,
                                       proto::LOCK_FAMILY_EXECUTION};
 static_assert(4 * LocalLocks::kMaxLockCount <= kMaxRetainedLockRangeCount);
+// Every request lists all of these, and has room for the claims that the shard decides at once.
+constexpr size_t kMaxBlockingClaimCount = kMaxLockClaimCount / 2;
 // Each request lists all ranges of its file, so further changes wait and then share one request.
 // The shard leaves only the latest request unanswered.
 constexpr size_t kMaxUnansweredRequestCount = 8;
 constexpr Duration kReclaimRetryInterval = std::chrono::milliseconds(200);
+
+// F_OFD_GETLK with F_UNLCK asks for the owner's first lock within the range.
+std::optional<FileLock> find_own_lock(const LocalLocks& locks, const FileLock& query) {
+  std::optional<FileLock> first;
+  for (const FileLock& held : locks.get_locks()) {
+    if (held.owner_id == query.owner_id && !held.is_provisional &&
+        held.range.overlaps(query.range) &&
+        (!first || held.range.begin_offset < first->range.begin_offset)) {
+      first = held;
+    }
+  }
+  return first;
+}
 
 void remove_finished_claims(std::vector<std::weak_ptr<LockClaim>>& claims) {
   std::erase_if(claims, [](const std::weak_ptr<LockClaim>& element) {
@@ -45,6 +60,9 @@ LockTable::LockTable(SessionContext& context, ShardRequester& requester,
 Result<std::optional<FileLock>> LockTable::lock_range(const FileLock& lock, LockAction action,
                                                       std::shared_ptr<LockClaim>& claim) {
   File& file = get_or_add_file(lock.target);
+  if (action == LockAction::kTest && lock.range.mode == proto::LOCK_MODE_NONE) {
+    return find_own_lock(file.locks, lock);
+  }
   std::optional<FileLock> conflict = find_local_conflict(lock);
   if (!conflict && file.delegation.covers_range(lock.range)) {
     if (action != LockAction::kTest) {
@@ -256,6 +274,10 @@ Result<std::optional<FileLock>> LockTable::wait_for_claim(File& file, const File
     claim.reset();
   }
   if (!claim) {
+    if (action == LockAction::kWait && file.blocking_claims.size() >= kMaxBlockingClaimCount) {
+      return make_error(std::errc::no_lock_available, "{} calls wait for ranges of inode_id={}",
+                        file.blocking_claims.size(), lock.target.inode_id);
+    }
     claim = add_claim(file, lock, action == LockAction::kWait);
   }
   return tl::unexpected(Error{kWouldBlock, {}});
@@ -266,6 +288,10 @@ std::shared_ptr<LockClaim> LockTable::add_claim(File& file, const FileLock& lock
   auto on_destroyed =
       lifetime_.guard_callback([this, target = lock.target](const LockClaim& claim) {
         remove_blocking_claim(target, claim);
+        // The shard would grant it later, which also breaks the locks of an expired holder.
+        if (claim.is_sent && !claim.outcome && files_.contains(target)) {
+          schedule_request(target);
+        }
       });
   std::shared_ptr<LockClaim> claim(new LockClaim{.claim_id = ++last_claim_id_,
                                                  .range = lock.range,

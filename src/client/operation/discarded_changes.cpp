@@ -24,6 +24,11 @@ bool may_grant_more(const proto::Access& access, const proto::Access& other) {
 DiscardedChanges::DiscardedChanges(const proto::ChangeSet& lost, std::string message)
     : error_{std::errc::io_error, std::move(message)} {
   for (const proto::ObjectChange& change : lost.objects()) {
+    changed_ids_.insert(changed_ids_.end(), change.inode_id());
+    // A removed directory was empty.
+    has_directory_access_ |=
+        change.has_expected_version() && change.access().type() == proto::FILE_TYPE_DIRECTORY &&
+        (!change.access().parent_ids().empty() || change.inode_id() == kRootInodeId);
     for (const proto::EntryChange& entry : change.entries()) {
       entry_keys_.insert({change.inode_id(), get_entry_position(entry.name())});
     }

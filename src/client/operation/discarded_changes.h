@@ -26,10 +26,16 @@ class DiscardedChanges {
   // Whether the epochs may have granted a permission that `inode` lacks. False for the root, which
   // must stay reachable for the acknowledgement.
   [[nodiscard]] bool has_lost_permission(const Inode& inode) const;
+  // See Client::may_discard_affect_descriptor.
+  [[nodiscard]] bool may_affect_descriptor(InodeId inode_id, bool is_writable) const {
+    return changed_ids_.contains(inode_id) || (is_writable && has_directory_access_);
+  }
 
  private:
   Error error_;
   absl::btree_set<Key> entry_keys_;
+  absl::btree_set<InodeId> changed_ids_;
+  bool has_directory_access_ = false;  // They changed the permissions or the parent of a directory.
   absl::flat_hash_map<InodeId, proto::Access> accesses_;  // Of the objects that existed before.
 };
 

@@ -185,6 +185,21 @@ void FuseAdapter::revoke_subtrees(const absl::btree_set<InodeId>& top_ids) {
       inode_ids.insert(file.inode_id);
     }
   }
+  revoke_inodes(inode_ids);
+}
+
+// All descriptors of an inode share its pages, and only a READ checks the descriptor.
+void FuseAdapter::revoke_open_files(const absl::btree_set<InodeId>& changed_ids) {
+  absl::btree_set<InodeId> inode_ids;
+  for (const auto& [file_handle, file] : open_files_) {
+    if (changed_ids.contains(file.inode_id) && !channel_.get_node_ids().is_revoked(file.node_id)) {
+      inode_ids.insert(file.inode_id);
+    }
+  }
+  revoke_inodes(inode_ids);
+}
+
+void FuseAdapter::revoke_inodes(const absl::btree_set<InodeId>& inode_ids) {
   runner_->fail_requests_for_inodes(inode_ids, std::errc::io_error);
   for (const InodeId inode_id : inode_ids) {
     channel_.get_node_ids().revoke_node_id(inode_id);
@@ -198,6 +213,20 @@ uint64_t FuseAdapter::revoke_directory(InodeId directory_id) {
   channel_.get_node_ids().revoke_node_id(directory_id, RevocationError::kStale);
   coherence_.forget_inode(directory_id, UINT64_MAX);
   return node_id;
+}
+
+void FuseAdapter::restore_open_files() {
+  constexpr uint64_t kFailedForGood = UINT64_MAX;
+
+  const uint64_t discard_count = client_->get_discard_count();
+  for (auto& [file_handle, file] : open_files_) {
+    if (file.discard_count < discard_count) {
+      file.discard_count =
+          client_->may_discard_affect_descriptor(file.inode_id, file.may_change_file)
+              ? kFailedForGood
+              : discard_count;
+    }
+  }
 }
 
 Result<OpenFile*> FuseAdapter::find_open_file(uint64_t file_handle) {

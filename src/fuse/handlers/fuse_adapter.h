@@ -94,6 +94,11 @@ class FuseAdapter {
   // Makes the kernel's present inodes of these objects, and of all beneath them, fail for good; see
   // ClientCallbacks::on_access_discarded. The root stays, and is checked by its present mode.
   void revoke_subtrees(const absl::btree_set<InodeId>& top_ids);
+  // See ClientCallbacks::on_changes_discarded.
+  void revoke_open_files(const absl::btree_set<InodeId>& changed_ids);
+  // Makes the descriptors usable that the discard cannot have affected. Call it just before
+  // Client::acknowledge_discarded_epochs.
+  void restore_open_files();
   // Always true on a mount without OPEN requests.
   [[nodiscard]] bool has_open_files();
   // Fails with EIO if epochs were discarded since the file was opened, or if its lock was lost.
@@ -106,6 +111,7 @@ class FuseAdapter {
   [[nodiscard]] bool may_have_changed_file(uint64_t file_handle) const;
 
  private:
+  void revoke_inodes(const absl::btree_set<InodeId>& inode_ids);
   uint64_t revoke_directory(InodeId directory_id);  // See RevokeCallback.
   Runtime& runtime_;
   SaveReplier save_replier_;

@@ -16,6 +16,14 @@ namespace {
 // The kernel reports only the first signal of a request, so later ones are found by polling.
 constexpr Duration kSignalPollInterval = std::chrono::milliseconds(100);
 
+// sendfile uses the size of an open file without a request. So after the start of a session, such a
+// request waits until the kernel has those sizes. Their updates can wait for a change.
+bool may_show_later_epoch(const FuseRequest& request) {
+  return !request.is_replayed && !request.is_applied &&
+         (request.kind == RequestKind::kOther || request.kind == RequestKind::kListing ||
+          request.kind == RequestKind::kPageFill);
+}
+
 }  // namespace
 
 void RequestRunner::run_request(const FuseRequestPointer& request) {
@@ -104,7 +112,11 @@ void RequestRunner::run_attempt(const FuseRequestPointer& request, client::Opera
     return;
   }
   request->is_replayed = operation.get_pending_mutation() != nullptr;
-  Result<void> result = request->body(*request, operation);
+  RequestTracker& requests = coherence_.get_requests();
+  const bool must_wait = client_.is_updating_open_files() && may_show_later_epoch(*request) &&
+                         !requests.is_own_request(*request);
+  Result<void> result =
+      must_wait ? requests.poll_request(*request) : request->body(*request, operation);
   if (!result && result.error().code == client::kLockSuspended) {
     result = operation.wait_for_lock_reclaim();
   }

@@ -40,7 +40,7 @@ ActiveSession::ActiveSession(SessionContext& session, Outbox& outbox, RecallTrac
       outbox_(outbox),
       recalls_(recalls),
       on_expired_(std::move(on_expired)),
-      committer_(session, outbox),
+      committer_(session, outbox, [this] { relay_.relay_held_requests(); }),
       commit_queue_(session, committer_,
                     std::bind_front(&ActiveSession::handle_finished_batch, this)),
       relay_(session, committer_,
@@ -119,7 +119,7 @@ void ActiveSession::forward_notification(const proto::ShardNotification& notific
   const RecallTracker::RecallId recall_id{notification.shard_id(),
                                           notification.recall().generation()};
   if (notification.has_recall()) {
-    committer_.get_ancestor_check().record_recall(notification.shard_id(), notification.recall());
+    committer_.record_recall(notification.shard_id(), notification.recall());
   }
   if (has_other_waiter(notification)) {
     commit_queue_.promote_backlog();

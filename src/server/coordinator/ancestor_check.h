@@ -28,6 +28,9 @@ class AncestorCheck {
   // Requires has_unverified_directories(). The caller must hold back the session's releases until
   // `on_done`, which runs in a later task and may destroy this object.
   void start_check(Callback on_done);
+  [[nodiscard]] bool is_waiting() const { return !calls_.empty(); }
+  // Caches nothing of the current batch, because a release has passed its check.
+  void discard_results() { has_unleased_directory_ = true; }
   void reset_batch();
 
   void record_recall(ShardId shard_id, const proto::Recall& recall);

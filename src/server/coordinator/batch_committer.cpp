@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "base/serialization.h"
 #include "model/change_set_summary.h"
+#include "model/lease_mode.h"
 #include "model/wire_fields.h"
 #include "server/coordinator/flow_control.h"
 #include "server/packs/part_packer.h"
@@ -55,12 +56,19 @@ std::optional<Result<void>> BatchCommitter::commit_batch(proto::ChangeSet batch,
   const proto::ClusterMap& cluster_map = session_.leader.get_cluster_map();
   ASSIGN_OR_RETURN(BatchParts parts, split_batch(std::move(batch), cluster_map.shards_size()));
   parts_ = std::make_shared<BatchParts>(std::move(parts));
+  std::optional<Result<void>> result = start_checks();
+  if (result) {
+    reset_batch();
+  } else {
+    on_done_ = std::move(on_done);
+  }
+  return result;
+}
+
+std::optional<Result<void>> BatchCommitter::start_checks() {
   const ParticipantQueue& queue = session_.leader.get_participant_queue();
   const PackContext* const packs = session_.leader.find_pack_context();
-  if (Result<void> result = start_cycle_check(); !result) {
-    reset_batch();
-    return result;
-  }
+  RETURN_IF_ERROR(start_cycle_check());
   for (const auto& [shard_id, part] : *parts_) {
     if (shard_id != session_.leader.get_shard_id()) {
       request_validation(shard_id, part);
@@ -71,12 +79,60 @@ std::optional<Result<void>> BatchCommitter::commit_batch(proto::ChangeSet batch,
     }
   }
   std::optional<Result<void>> result = has_pending_checks() ? std::nullopt : validate_and_commit();
-  if (result) {
-    reset_batch();
-  } else {
-    on_done_ = std::move(on_done);
+  if (!result) {
+    stall_timer_.start_periodic(stall_timeout_, [this] {
+      is_late_ = true;
+      if (is_stalled()) {
+        on_stalled_();
+      }
+    });
   }
   return result;
+}
+
+bool BatchCommitter::is_stalled() const {
+  return is_late_ && (!validation_calls_.empty() || cycle_check_ || ancestor_check_.is_waiting());
+}
+
+void BatchCommitter::record_recall(ShardId shard_id, const proto::Recall& recall) {
+  ancestor_check_.record_recall(shard_id, recall);
+  if (!depends_on_leases(shard_id)) {
+    return;
+  }
+  const auto part = parts_->find(shard_id);
+  const auto is_changed = [&](const proto::Lease& limit) {
+    const auto& changes = part->second.objects();
+    const auto change = std::partition_point(
+        changes.begin(), changes.end(),
+        [&](const auto& other) { return other.inode_id() < limit.begin_inode_id(); });
+    return change != changes.end() &&
+           make_object_range(change->inode_id()).overlaps(get_range(limit));
+  };
+  if (part == parts_->end() || std::ranges::none_of(recall.limits(), is_changed)) {
+    unrelated_recall_ids_.emplace(shard_id, recall.generation());
+  }
+}
+
+void BatchCommitter::invalidate_checks() {
+  are_checks_outdated_ = true;
+  ancestor_check_.discard_results();
+}
+
+void BatchCommitter::repeat_checks() {
+  PROBE("coordinator.checks_repeated");
+  const Duration next_timeout = 2 * stall_timeout_;
+  if (session_.is_recovering()) {
+    reset_batch();
+    stall_timeout_ = next_timeout;
+    std::exchange(on_done_, nullptr)(make_error(std::errc::resource_unavailable_try_again,
+                                                "a lease was revoked during the validation"));
+    return;
+  }
+  reset_checks();
+  stall_timeout_ = next_timeout;
+  if (const std::optional<Result<void>> result = start_checks()) {
+    finish_batch(*result);
+  }
 }
 
 bool BatchCommitter::needs_staging() const {
@@ -156,6 +212,8 @@ void BatchCommitter::handle_check_result(const Result<void>& result) {
     finish_batch(result);
   } else if (has_pending_checks()) {
     return;
+  } else if (are_checks_outdated_) {
+    repeat_checks();
   } else if (size_bytes_ <= kMaxImmediateBytes) {
     commit();
   } else {
@@ -267,10 +325,18 @@ void BatchCommitter::commit_parts() {
 }
 
 void BatchCommitter::reset_batch() {
+  reset_checks();
+  parts_.reset();
+  unrelated_recall_ids_.clear();
+  stall_timeout_ = kMinStallTimeout;
+}
+
+void BatchCommitter::reset_checks() {
   batch_lifetime_.cancel_callbacks();
+  stall_timer_.cancel();
+  is_late_ = are_checks_outdated_ = false;
   is_home_part_sliced_ = false;
   is_home_validation_pending_ = false;
-  parts_.reset();
   links_ = {};
   entitlements_ = {};
   validation_calls_.clear();

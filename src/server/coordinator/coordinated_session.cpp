@@ -185,6 +185,8 @@ proto::Message CoordinatedSession::set_edge_attachment(
     *record.mutable_edge_addresses() = request.edge_addresses();
     *record.mutable_edge_credential_ids() = request.edge_credential_ids();
     record.mutable_edge_credential_ids()->Resize(record.edge_addresses_size(), 0);
+    *record.mutable_edge_disk_ids() = request.edge_disk_ids();
+    record.mutable_edge_disk_ids()->Resize(record.edge_addresses_size(), 0);
   }
   record.set_attachment_change_number(request.change_number());
   record.set_is_attached(request.is_attached());

@@ -30,7 +30,7 @@ EdgeRecovery::EdgeRecovery(SessionContext& session, Outbox& outbox, RecallTracke
       outbox_(outbox),
       recalls_(recalls),
       on_finished_(std::move(on_finished)),
-      committer_(session, outbox),
+      committer_(session, outbox, [this] { revoke_all_recalled_leases(); }),
       epochs_(session.get_committed_sequence()),
       unreachable_timer_(session.leader.get_runtime()) {
   edges_.resize(session.record.edge_addresses_size());
@@ -44,7 +44,7 @@ EdgeRecovery::EdgeRecovery(SessionContext& session, Outbox& outbox, RecallTracke
 
 void EdgeRecovery::handle_recall(const RecallTracker::RecallId& recall_id) {
   recalls_.record_recall(recall_id, session_.leader.get_runtime().get_time());
-  if (are_edges_unreachable_) {
+  if (are_edges_unreachable_ || committer_.is_stalled()) {
     revoke_recalled_leases(recall_id);
   }
 }
@@ -123,6 +123,9 @@ void EdgeRecovery::wait_for_client() {
 }
 
 bool EdgeRecovery::is_blocked() const {
+  if (committer_.is_stalled()) {
+    return true;
+  }
   return are_edges_unreachable_ && std::ranges::all_of(edges_, [](const Edge& edge) {
            return !edge.link->is_waiting() || edge.link->is_unreachable();
          });
@@ -148,7 +151,8 @@ void EdgeRecovery::repeat_inconclusive_requests() {
     Edge& edge = edges_[index];
     if (edge.answer && !counter.add_answer(index, *edge.answer) && !edge.link->is_waiting()) {
       spdlog::warn(
-          "recovery of session_id={} reached a duplicate or unexpected edge with credential_id={} "
+          "recovery of session_id={} reached a duplicate, emptied or unexpected edge with "
+          "credential_id={} "
           "at address={}",
           session_.get_session_id(), edge.answer->credential_id,
           session_.record.edge_addresses(static_cast<int>(index)));
@@ -179,9 +183,7 @@ void EdgeRecovery::start_unreachable_timer() {
       spdlog::warn("recovery of session_id={} waits for the edges of site={:?}",
                    session_.get_session_id(), session_.record.site_name());
       are_edges_unreachable_ = has_lacked_epochs_ = true;
-      for (const RecallTracker::RecallId& recall_id : recalls_.list_recalls()) {
-        revoke_recalled_leases(recall_id);
-      }
+      revoke_all_recalled_leases();
     });
   }
 }
@@ -279,7 +281,8 @@ void EdgeRecovery::handle_run_result(const Result<void>& result) {
     PROBE("coordinator.epochs_recovered");
     epochs_.remove_committed_run();
     wait_start_time_.reset();
-  } else if (!epochs_.shorten_rejected_run()) {
+  } else if (result.error().code != std::errc::resource_unavailable_try_again &&
+             !epochs_.shorten_rejected_run()) {
     finish_recovery(epochs_.is_first_epoch_unbacked() ? Result<void>() : result);
     return;
   }
@@ -298,12 +301,21 @@ void EdgeRecovery::finish_recovery(const Result<void>& result) {
   std::exchange(on_finished_, nullptr)(result);
 }
 
+void EdgeRecovery::revoke_all_recalled_leases() {
+  for (const RecallTracker::RecallId& recall_id : recalls_.list_recalls()) {
+    revoke_recalled_leases(recall_id);
+  }
+}
+
 void EdgeRecovery::revoke_recalled_leases(const RecallTracker::RecallId& recall_id) {
   // The shard repeats the recall, so it is revoked soon after the last part has been applied.
   if (revoke_calls_.contains(recall_id) || outbox_.has_parts(recall_id.first)) {
     return;
   }
   PROBE("coordinator.recall_revoked");
+  if (committer_.depends_on_leases(recall_id.first)) {
+    committer_.invalidate_checks();
+  }
   proto::PeerRequest request;
   request.mutable_revoke()->set_session_id(session_.get_session_id());
   request.mutable_revoke()->set_generation(recall_id.second);

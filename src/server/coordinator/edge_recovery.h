@@ -38,7 +38,8 @@ class EdgeRecovery {
   [[nodiscard]] bool handle_renewal(const proto::RenewSessionRequest& request);
   // See CloseSessionRequest.epochs. May destroy this object.
   void add_client_epochs(const google::protobuf::RepeatedPtrField<proto::EdgeEpoch>& epochs);
-  // Whether it lacks a quorum, and each edge has either answered or is unreachable.
+  // Whether it waits for a stopped shard, or lacks a quorum although each edge has either answered
+  // or is unreachable.
   [[nodiscard]] bool is_blocked() const;
 
  private:
@@ -67,6 +68,7 @@ class EdgeRecovery {
   void handle_run_result(const Result<void>& result);
   void continue_after_commit();
   void finish_recovery(const Result<void>& result);
+  void revoke_all_recalled_leases();
   void revoke_recalled_leases(const RecallTracker::RecallId& recall_id);
 
   SessionContext& session_;

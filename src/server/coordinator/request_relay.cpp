@@ -47,9 +47,14 @@ void RequestRelay::handle_request(proto::ShardRequest request, const Requester& 
 }
 
 void RequestRelay::relay_held_requests() {
-  while (!held_keys_.empty() && held_keys_.begin()->first <= session_.get_committed_sequence()) {
-    const uint64_t request_id = held_keys_.begin()->second;
-    held_keys_.erase(held_keys_.begin());
+  for (auto key = held_keys_.begin();
+       key != held_keys_.end() && key->first <= session_.get_committed_sequence();) {
+    const uint64_t request_id = key->second;
+    if (must_hold(requests_.at(request_id).held_request)) {
+      ++key;
+      continue;
+    }
+    key = held_keys_.erase(key);
     held_bytes_ -= requests_.at(request_id).held_request.ByteSizeLong();
     relay_request(request_id);
   }
@@ -69,13 +74,17 @@ bool RequestRelay::is_awaiting_shard() const {
 
 bool RequestRelay::must_hold(const proto::ShardRequest& request) const {
   return request.after_sequence() > session_.get_committed_sequence() ||
-         (request.has_release() && committer_.depends_on_leases(request.shard_id()));
+         (request.has_release() && committer_.depends_on_leases(request.shard_id()) &&
+          !committer_.admits_release(request.shard_id(), request.release().generation()));
 }
 
 void RequestRelay::relay_request(uint64_t request_id) {
   Request& request = requests_.at(request_id);
   const ShardId shard_id = request.held_request.shard_id();
   if (request.held_request.has_release()) {
+    if (committer_.depends_on_leases(shard_id)) {
+      committer_.invalidate_checks();
+    }
     on_release_relayed_(shard_id, request.held_request.release().generation());
   }
   // The path check of a restricted session may recall leases.

@@ -15,20 +15,20 @@
 namespace epochfs::server {
 
 // Relays the ShardRequests of an active session. It holds a request until the watermark reaches its
-// `after_sequence`, and a release also while its shard validates a batch. A relayed request follows
-// the committed parts on the ordered channel to its shard.
+// `after_sequence`, and a release also while its shard validates a batch, unless that batch admits
+// it. A relayed request follows the committed parts on the ordered channel to its shard.
 class RequestRelay {
  public:
   using ReleaseObserver = std::function<void(ShardId shard_id, uint64_t generation)>;
 
-  RequestRelay(SessionContext& session, const BatchCommitter& committer,
+  RequestRelay(SessionContext& session, BatchCommitter& committer,
                ReleaseObserver on_release_relayed)
       : session_(session),
         committer_(committer),
         on_release_relayed_(std::move(on_release_relayed)) {}
 
   void handle_request(proto::ShardRequest request, const Requester& requester);
-  // Must be called between batches.
+  // Must be called between batches, or while one is stalled.
   void relay_held_requests();
   [[nodiscard]] bool has_held_requests() const { return !held_keys_.empty(); }
   // Whether a shard is late with its reply to a request that waits for no other session.
@@ -49,7 +49,7 @@ class RequestRelay {
   void forward_reply(uint64_t request_id, proto::PeerReply reply);
 
   SessionContext& session_;
-  const BatchCommitter& committer_;
+  BatchCommitter& committer_;
   ReleaseObserver on_release_relayed_;
   std::map<uint64_t, Request> requests_;               // By request_id.
   std::set<std::pair<Sequence, uint64_t>> held_keys_;  // after_sequence and request_id.

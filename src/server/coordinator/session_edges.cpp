@@ -10,6 +10,8 @@ EdgeQuorumCounter::EdgeQuorumCounter(const proto::SessionRecord& session,
     expected_ids_.push_back(revocations.is_revoked(credential_id) ? 0 : credential_id);
   }
   expected_ids_.resize(session.edge_addresses_size());
+  expected_disk_ids_.assign(session.edge_disk_ids().begin(), session.edge_disk_ids().end());
+  expected_disk_ids_.resize(expected_ids_.size());
 }
 
 bool EdgeQuorumCounter::add_answer(size_t edge_index, const EdgeAnswer& answer) {
@@ -17,8 +19,11 @@ bool EdgeQuorumCounter::add_answer(size_t edge_index, const EdgeAnswer& answer) 
   const uint64_t disk_id = answer.disk_id != 0 ? answer.disk_id : edge_index;
   const bool has_expected_credential = expected_ids_.at(edge_index) == 0 ||
                                        std::ranges::count(expected_ids_, answer.credential_id) != 0;
+  const bool has_expected_disk = expected_ids_[edge_index] == 0 ||
+                                 expected_disk_ids_[edge_index] == 0 ||
+                                 std::ranges::count(expected_disk_ids_, answer.disk_id) != 0;
   if (!answered_ids_.emplace(answer.credential_id, disk_id).second ||
-      !(has_expected_credential || answer.was_attached)) {
+      !((has_expected_credential && has_expected_disk) || answer.was_attached)) {
     return false;
   }
   ++expected_count_;

@@ -41,8 +41,8 @@ struct EdgeAnswer {
 // has one edge of any majority whose logs are complete.
 //
 // An address may lead to another edge than the one that the client used. A disk therefore counts
-// once. An edge with an unexpected credential and without the client's log counts as a lost disk,
-// and those must be no majority. Any edge may replace one whose credential is revoked.
+// once. An edge with an unexpected credential or disk id and without the client's log counts as a
+// lost disk, and those must be no majority. Any edge may replace one whose credential is revoked.
 class EdgeQuorumCounter {
  public:
   EdgeQuorumCounter(const proto::SessionRecord& session, const RevocationSet& revocations);
@@ -56,6 +56,7 @@ class EdgeQuorumCounter {
 
  private:
   std::vector<uint64_t> expected_ids_;                    // By edge index. 0 admits any credential.
+  std::vector<uint64_t> expected_disk_ids_;               // The same.
   std::set<std::pair<uint64_t, uint64_t>> answered_ids_;  // Of the credential and the disk.
   size_t expected_count_ = 0;
   size_t complete_count_ = 0;
