@@ -21,8 +21,8 @@ block that had only been misread was destroyed (3020).
 1. The interval of a block comes from the table's index, read once with its checksum. It is durable before the mask applies.
 2. Compactions stop, and the running ones end, before the mask applies. They resume when the keys of all masked blocks are repaired.
 3. A repair waits for the reads that may fill the block cache, and erases the cache. `EraseUnRefEntries` would miss pinned entries.
-4. The interval ends only if a scan after the flush equals the peer's copy.
-5. A mask becomes durable only after its repair. A start inspects the recorded files again, and repeats the repair of the blocks that are still damaged.
+4. The interval ends only if a second scan equals the peer's copy.
+5. A mask becomes durable only after its repair and a flush. A start inspects the recorded files again, and repeats the repair of the blocks that are still damaged.
 
 Rule 2 is needed although the cache alone explains bug 3001. Let a key have the values a, b and a in three tables, with the two newer blocks damaged. The repair sees
 a and writes nothing. A running compaction that had already read b would then reveal it. For the same reason all masks become durable together, and

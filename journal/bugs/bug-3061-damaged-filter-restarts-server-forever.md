@@ -15,7 +15,7 @@ The diagnosis read the table without its filter, recorded nothing, and restarted
 ## Fix
 
 The inspection reads every block. A start rebuilds the metadata of the tables if a file was recorded as damaged. If the inspection after a failed
-compaction finds nothing, the store stops its compactions and waits for a replacement. A leader whose followers all need one too restarts
+compaction finds nothing twice (bug 3329), the store stops its compactions and waits for a replacement. A leader whose followers all need one too restarts
 after 10 s, if a trial shows that the start can rebuild its tables.
 
 ## Tests

@@ -1,4 +1,4 @@
-# Bug 3203: a scan beyond the keys of a table that does not open never ends
+# Bug 3203: a scan beyond the keys of a table with an unreadable index never ends
 
 Status: fixed.
 
@@ -10,7 +10,7 @@ The scan records one damaged key after another, each a byte longer, and `DAMAGED
 
 ## Cause
 
-A table of level 0 that does not open fails every scan, wherever that begins. The recorded interval ended at the table's largest key, or just after the
+A table of level 0 whose top index is unreadable fails every scan, wherever that begins. The recorded interval ended at the table's largest key, or just after the
 failed key if that was larger.
 
 ## Fix
@@ -23,4 +23,4 @@ That alone left the scan from `kKeyLimit`, whose interval is empty, in the same 
 
 ## Tests
 
-`RandomDamage`, whose seed 9 reaches that state in most runs.
+`StoreDamage.ScanBeyondATableWithAnUnreadableIndexEnds`

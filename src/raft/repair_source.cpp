@@ -33,7 +33,7 @@ void RepairSource::start_read(ServerId peer_id, const proto::RaftRepairRequest& 
   snapshots_[peer_id] = snapshot.reader;
   const auto reply = std::make_shared<proto::RaftRepairReply>();
   reply->set_request_id(request.request_id());
-  reply->set_has_old_repair(store_.get_damage().get_origin() == proto::STORE_ORIGIN_OLD_REPAIR);
+  reply->set_origin(store_.get_damage().get_origin());
   *reply->mutable_position() = encode_log_position(snapshot.position);
   store_.read_in_background(
       [reply, weak_reader = std::weak_ptr(snapshot.reader),
@@ -43,6 +43,9 @@ void RepairSource::start_read(ServerId peer_id, const proto::RaftRepairRequest& 
           StoreChunk chunk = read_store_chunk(*reader, interval, limit_bytes);
           reply->set_end_key(chunk.damaged_interval ? chunk.damaged_interval->begin
                                                     : chunk.end_key);
+          if (chunk.damaged_interval) {
+            reply->set_damaged_end_key(chunk.damaged_interval->end);
+          }
           *reply->mutable_records() = std::move(chunk.batch);
         }
       },

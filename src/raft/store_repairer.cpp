@@ -60,11 +60,15 @@ void StoreRepairer::receive_reply(const proto::RaftRepairReply& reply) {
   const storage::KeyInterval interval{attempt_->interval.begin,
                                       std::min(reply.end_key(), attempt_->interval.end)};
   if (interval.end <= interval.begin) {
+    // This peer can supply the keys after its own damage.
+    if (reply.damaged_end_key() > interval.begin) {
+      next_key_ = std::min(next_key_, reply.damaged_end_key());
+    }
     skip_peer(/*may_have_copy=*/false);
     return;
   }
   // Such a store may lack records, so it counts only once no other peer can have a copy.
-  if (reply.has_old_repair()) {
+  if (!reply.has_origin() || reply.origin() == proto::STORE_ORIGIN_OLD_REPAIR) {
     const ServerId peer_id = attempt_->peer_ids.back();
     const bool is_repeated = !attempt_->deferred_ids.insert(peer_id).second;
     if (!is_repeated) {
@@ -74,6 +78,11 @@ void StoreRepairer::receive_reply(const proto::RaftRepairReply& reply) {
       skip_peer(/*may_have_copy=*/false);
       return;
     }
+  }
+  if (reply.origin() != proto::STORE_ORIGIN_LOG &&
+      store_.get_damage().get_origin() == proto::STORE_ORIGIN_LOG) {
+    forget_origin();
+    return;
   }
   Copy& copy = attempt_->copy.emplace(Copy{interval.end, decode_log_position(reply.position())});
   for (const proto::KeyValueWrite& record : reply.records().writes()) {
@@ -85,12 +94,12 @@ void StoreRepairer::receive_reply(const proto::RaftRepairReply& reply) {
 
 void StoreRepairer::start_attempt() {
   const storage::DamageRegistry& damage = store_.get_damage();
-  const auto interval = damage.get_intervals()->find_overlap(next_key_, {});
+  auto interval = damage.get_intervals()->find_overlap(next_key_, {});
   if (!interval) {
     pause_tick_count_ = std::exchange(next_key_, {}).empty() ? 0 : kRoundPauseTicks;
     return;
   }
-  next_key_ = interval->end;
+  interval->begin = std::max(interval->begin, std::exchange(next_key_, interval->end));
   if (damage.needs_replacement() && !interval->is_single_key()) {
     return;
   }
@@ -136,6 +145,18 @@ void StoreRepairer::skip_peer(bool may_have_copy) {
   attempt_->copy.reset();
   attempt_->tick_count = 0;
   send_request();
+}
+
+// The attempt then starts over.
+void StoreRepairer::forget_origin() {
+  next_key_ = attempt_->interval.begin;
+  attempt_.reset();
+  is_writing_ = true;
+  store_.read_in_background([&damage = store_.get_damage()] { damage.forget_origin(); },
+                            [this] {
+                              is_writing_ = false;
+                              on_ready_();
+                            });
 }
 
 void StoreRepairer::write_copy() {

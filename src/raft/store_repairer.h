@@ -52,13 +52,14 @@ class StoreRepairer {
   void start_attempt();
   void send_request();
   void skip_peer(bool may_have_copy);
+  void forget_origin();
   void write_copy();
 
   RaftContext& context_;
   ReplicatedStore& store_;
   Task on_ready_;
   std::optional<Attempt> attempt_;
-  std::string next_key_;  // The intervals before it have failed in the current round.
+  std::string next_key_;  // The keys before it have failed in the current round.
   uint64_t pause_tick_count_ = 0;
   bool is_waiting_for_peer_ = false;
   bool is_writing_ = false;

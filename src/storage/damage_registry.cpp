@@ -117,9 +117,8 @@ void DamageRegistry::add_unreadable_interval(const KeyInterval& interval) {
 
 std::vector<KeyInterval> DamageRegistry::list_unreadable_intervals() const {
   std::vector<KeyInterval> intervals = intervals_->list_intervals();
-  std::erase_if(intervals, [this](const KeyInterval& interval) {
-    return wrong_intervals_.find_overlap(interval.begin, interval.end).has_value();
-  });
+  std::erase_if(intervals,
+                [this](const KeyInterval& interval) { return has_wrong_values(interval); });
   return intervals;
 }
 

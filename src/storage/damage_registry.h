@@ -47,6 +47,7 @@ class DamageRegistry {
     std::function<void(const proto::DamageRecord&)> store_record = [](const auto&) {};
     // Restarts the process. The process terminates if it returns.
     std::function<void()> restart_process = [] {};
+    std::function<void()> mark_as_copy = [] {};
   };
 
   // `record` is the one that the previous process has stored.
@@ -65,6 +66,10 @@ class DamageRegistry {
   void add_unreadable_interval(const KeyInterval& interval);
   // Returns the intervals to which only add_unreadable_interval has contributed.
   [[nodiscard]] std::vector<KeyInterval> list_unreadable_intervals() const;
+  // Whether add_interval has added a part of `interval`.
+  [[nodiscard]] bool has_wrong_values(const KeyInterval& interval) const {
+    return wrong_intervals_.find_overlap(interval.begin, interval.end).has_value();
+  }
   // Does nothing if the intervals no longer have `generation`.
   void remove_interval(const KeyInterval& interval, uint64_t generation);
   // `keys` have new and durable values.
@@ -83,6 +88,7 @@ class DamageRegistry {
   // Whether a restart would rebuild all unusable files. Not durable.
   void set_rebuildable(bool is_rebuildable) { is_rebuildable_ = is_rebuildable; }
   [[nodiscard]] bool is_rebuildable() const { return is_rebuildable_ && !has_unexplained_damage_; }
+  [[nodiscard]] bool has_damaged_file() const { return has_damaged_file_; }
   void add_damaged_file(const std::string& name);
   [[nodiscard]] std::set<std::string> list_damaged_files() const;
 
@@ -96,6 +102,11 @@ class DamageRegistry {
   void set_needs_scrub(bool needs_scrub);
   [[nodiscard]] bool needs_scrub() const { return needs_scrub_; }
 
+  // Precedes a repair from a store that may be wrong.
+  void forget_origin() {
+    callbacks_.mark_as_copy();
+    origin_ = proto::STORE_ORIGIN_UNKNOWN;
+  }
   // Neither of these two is durable. clear_damage makes the origin unknown.
   void set_origin(proto::StoreOrigin origin) { origin_ = origin; }
   [[nodiscard]] proto::StoreOrigin get_origin() const { return origin_; }

@@ -154,27 +154,35 @@ void DamagedFiles::verify_damaged_files(rocksdb::DB& database) {
 
 void DamagedFiles::finish_repairs(rocksdb::DB& database) {
   drop_cached_blocks(database);
-  const std::scoped_lock lock(mutex_);
-  store_repaired_blocks();
+  std::unique_lock lock(mutex_);
+  if (has_finished_repair()) {
+    lock.unlock();
+    callbacks_.flush_store();
+    lock.lock();
+    if (has_finished_repair()) {
+      store_repaired_blocks();
+    }
+  }
   if (!is_cache_stale_ && !damage_.has_unexplained_damage() && !contains_table(files_)) {
     set_compactions_stopped(database, false);
   }
 }
 
 // All blocks count as repaired together, because the repair of each relies on the other masks.
-void DamagedFiles::store_repaired_blocks() {
+bool DamagedFiles::has_finished_repair() const {
   bool has_blocks = false;
   for (const auto& [name, damage] : files_) {
     for (const DataBlockRange& block : damage.blocks) {
       if (damage_.get_intervals()->find_overlap(block.interval.begin, block.interval.end)) {
-        return;
+        return false;
       }
       has_blocks = true;
     }
   }
-  if (!has_blocks) {
-    return;
-  }
+  return has_blocks;
+}
+
+void DamagedFiles::store_repaired_blocks() {
   add_blocks(files_, repaired_blocks_);
   proto::MaskRecord masks;
   for (const auto& [name, handles] : repaired_blocks_) {
@@ -185,7 +193,7 @@ void DamagedFiles::store_repaired_blocks() {
       block.set_size_bytes(handle.size_bytes);
     }
   }
-  store_masks_(masks);
+  callbacks_.store_masks(masks);
   for (auto& [name, damage] : files_) {
     damage.blocks.clear();
   }

@@ -29,13 +29,14 @@ namespace epochfs::storage {
 // - Only the masks of repaired blocks are durable. A start inspects the other files again.
 class DamagedFiles {
  public:
-  using MaskWriter = std::function<void(const proto::MaskRecord&)>;
+  struct Callbacks {
+    std::function<void()> flush_store;
+    std::function<void(const proto::MaskRecord&)> store_masks;
+  };
 
   DamagedFiles(DamageRegistry& damage, std::shared_ptr<MaskingFileSystem> file_system,
-               MaskWriter store_masks)
-      : damage_(damage),
-        file_system_(std::move(file_system)),
-        store_masks_(std::move(store_masks)) {}
+               Callbacks callbacks)
+      : damage_(damage), file_system_(std::move(file_system)), callbacks_(std::move(callbacks)) {}
 
   // Call these before and after a database opens. If the store has damage, it must open with
   // automatic compactions disabled.
@@ -71,6 +72,7 @@ class DamagedFiles {
   [[nodiscard]] std::map<std::string, FileDamage> find_recorded_damage(rocksdb::DB& database) const;
   // These require `mutex_`.
   [[nodiscard]] bool is_repaired(const std::string& name, const DataBlockRange& block) const;
+  [[nodiscard]] bool has_finished_repair() const;
   void store_repaired_blocks();
   void record_damage(rocksdb::DB& database, const std::map<std::string, FileDamage>& files);
   void publish_damage(const std::vector<KeyInterval>& new_intervals);
@@ -78,7 +80,7 @@ class DamagedFiles {
 
   DamageRegistry& damage_;
   const std::shared_ptr<MaskingFileSystem> file_system_;
-  const MaskWriter store_masks_;
+  const Callbacks callbacks_;
   std::atomic<bool> are_compactions_stopped_ = true;
   std::mutex repair_mutex_;
   mutable std::mutex read_mutex_;  // Guards `read_token_`.

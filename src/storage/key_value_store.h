@@ -116,8 +116,8 @@ class KeyValueStore : public KeyValueReader {
   virtual void erase_all() = 0;
 
   [[nodiscard]] virtual DamageRegistry& get_damage() = 0;
-  // Durably makes `records` the whole content of `interval`, in order with the batches. The
-  // interval stays damaged if further damage is found meanwhile.
+  // Makes `records` the whole content of `interval`, in order with the batches. The interval stays
+  // damaged if further damage is found meanwhile. A crash can only make it damaged again.
   virtual void repair_interval(const KeyInterval& interval, const proto::WriteBatch& records) = 0;
   // Reads about `limit_bytes` of the store's files from the disk, from the one with `number`
   // downwards, and records their damage. A scan of the keys after all files covers the remaining

@@ -97,7 +97,7 @@ class SharedDatabase::Reader final : public RawReader {
     spdlog::error("found damaged data in directory={:?}: {}", database->GetName(), error.message);
     if (const std::optional<LiveFile> table = find_named_table(*database, error.message)) {
       if (!shared_.damaged_files_.verify_file(*database, *table).error_message.empty()) {
-        // A table of level 0 that does not open fails the scans beyond its keys too.
+        // A table of level 0 without a readable index fails the scans beyond its keys too.
         shared_.damage_.add_unreadable_interval({std::string(key), key < table->interval.end
                                                                        ? table->interval.end
                                                                        : std::string(kKeyLimit)});

@@ -44,6 +44,7 @@ constexpr double kMaxBlobGarbageRatio = GarbageCollector::kMaxBlobGarbageRatio;
 // In the store's directory.
 constexpr std::string_view kMaskRecordName = "MASKS";
 constexpr std::string_view kFlushRecordName = "FLUSHED";
+constexpr std::string_view kRetryRecordName = "RETRIED";
 
 // The two databases of erase_all.
 Path get_new_path(const Path& directory) { return directory.string() + ".new"; }
@@ -61,8 +62,13 @@ class RocksDbStore final : public DiskStore {
   RocksDbStore(Path directory, RocksDbStoreOptions options, const proto::DamageRecord& damage)
       : directory_(std::move(directory)),
         options_(std::move(options)),
-        damage_(damage, {.store_record = std::bind_front(&RocksDbStore::store_damage, this),
-                         .restart_process = options_.on_damage}),
+        damage_(damage,
+                {.store_record = std::bind_front(&RocksDbStore::store_damage, this),
+                 .restart_process = options_.on_damage,
+                 .mark_as_copy =
+                     [this] {
+                       retry_on_full_disk([this] { return mark_store_as_copy(directory_); });
+                     }}),
         file_system_(std::make_shared<MaskingFileSystem>(
             options_.on_disk_full ? make_retrying_file_system(options_.on_disk_full)
                                   : rocksdb::FileSystem::Default())) {}
@@ -298,9 +304,27 @@ class RocksDbStore final : public DiskStore {
     if (!table && may_have_moved_blobs_) {
       damage_.set_needs_scrub(true);
     } else if (!table || !damaged_files_.report_to_next_start(*database, *table)) {
-      damage_.require_replacement();
+      record_unexplained_failure(table ? table->get_name() : "");
     }
     damage_.restart_process(status.ToString());
+  }
+
+  // The read error may have ended, so the next process repeats the compaction, but only once.
+  void record_unexplained_failure(const std::string& table_name) {
+    // Other threads get the same error before the restart.
+    const std::scoped_lock lock(retry_mutex_);
+    if (std::exchange(has_recorded_failure_, true)) {
+      return;
+    }
+    const Path path = directory_ / kRetryRecordName;
+    const auto previous = load_record_file<proto::RetryRecord>(path).value_or(std::nullopt);
+    if (previous && previous->table_name() == table_name) {
+      damage_.require_replacement();
+      return;
+    }
+    proto::RetryRecord record;
+    record.set_table_name(table_name);
+    retry_on_full_disk([&] { return store_record_file(path, record); });
   }
 
   // RocksDB stalls writes by the number of files, by which time their compaction may not fit.
@@ -356,8 +380,10 @@ class RocksDbStore final : public DiskStore {
   DamageRegistry damage_;
   const std::shared_ptr<MaskingFileSystem> file_system_;
   const std::unique_ptr<rocksdb::Env> environment_ = rocksdb::NewCompositeEnv(file_system_);
-  DamagedFiles damaged_files_{damage_, file_system_,
-                              std::bind_front(&RocksDbStore::store_masks, this)};
+  DamagedFiles damaged_files_{damage_,
+                              file_system_,
+                              {.flush_store = [this] { flush_batches(); },
+                               .store_masks = std::bind_front(&RocksDbStore::store_masks, this)}};
   DamageRecheck damage_recheck_{damage_, damaged_files_};
   SharedDatabase database_{damage_, damaged_files_};
   const VerifyingReader reader_ = database_.create_reader();
@@ -368,6 +394,8 @@ class RocksDbStore final : public DiskStore {
   std::atomic<uint64_t> uncollected_bytes_ = 0;
   std::atomic<uint64_t> unchecked_bytes_ = 0;
   std::atomic<bool> is_collecting_blobs_ = false;
+  std::mutex retry_mutex_;  // Guards the next member.
+  bool has_recorded_failure_ = false;
   std::mutex flush_mutex_;     // Orders the flushes with each other and with erase_all.
   std::mutex position_mutex_;  // Guards the following members.
   bool has_position_ = false;  // False while the value of kPositionKey is unknown.

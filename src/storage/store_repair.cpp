@@ -64,7 +64,12 @@ void rewrite_interval(KeyValueStore& store, RawReader& raw_reader, const KeyInte
     }
   }
   store.apply_batch(changes);
-  store.flush_batches();
+  // A damaged file stops the compactions, so each flush would add a table for all later steps to
+  // read. If a crash loses these writes, the files still hold the values or show their damage
+  // again.
+  if (store.get_damage().has_wrong_values(interval) || !store.get_damage().has_damaged_file()) {
+    store.flush_batches();
+  }
   if (scan && has_exact_records(raw_reader, interval, records)) {
     store.get_damage().remove_interval(interval, generation);
   }

@@ -170,6 +170,35 @@ TEST_F(RaftDamage, StoreWithAnOldRepairSuppliesKeysOnlyIfNoOtherCan) {
   EXPECT_TRUE(group.wait_for_convergence());
 }
 
+TEST_F(RaftDamage, StoreIsNoReferenceAfterARepairFromAnOlderRelease) {
+  bool are_all_peers_old = false;
+  group.set_message_filter([&](ServerId, proto::RaftMessage& message) {
+    if (message.has_repair_reply() && (are_all_peers_old || message.sender_id() == 2)) {
+      message.mutable_repair_reply()->clear_origin();
+    }
+    return true;
+  });
+  storage::DamageRegistry& damage = group.get_store(1).get_damage();
+  for (const proto::StoreOrigin origin : {proto::STORE_ORIGIN_LOG, proto::STORE_ORIGIN_UNKNOWN}) {
+    damage.add_interval({keys[0], keys[2]});
+    ASSERT_TRUE(wait_for_damaged_count(0));
+    EXPECT_EQ(damage.get_origin(), origin);
+    are_all_peers_old = true;
+  }
+}
+
+TEST_F(RaftDamage, KeyWithoutAnIntactCopyDoesNotBlockTheRestOfItsInterval) {
+  const storage::KeyInterval lost_key = storage::make_single_key_interval(keys[3]);
+  group.get_store(0).get_damage().add_interval(lost_key);
+  group.get_store(1).get_damage().add_interval(lost_key);
+  group.get_store(2).get_damage().add_interval({keys[0], keys[8]});
+  group.get_world().run_for(30s);
+
+  EXPECT_TRUE(group.get_store(2).read_value(keys[2]));
+  EXPECT_EQ(group.get_store(2).read_value(keys[3]).error().code, storage::kDamageErrorCode);
+  EXPECT_TRUE(group.get_store(2).read_value(keys[4]));
+}
+
 TEST_F(RaftDamage, RetiredFilesAreKeptWhileTheirKeysAreDamagedOnAllOtherMembers) {
   group.crash_member(2);
   damage_keys(0, 0);

@@ -88,6 +88,22 @@ class RandomDamage : public StorageFixture, public testing::WithParamInterface<i
     }
   }
 
+  // Loses the unflushed writes, including those of an unfinished repair.
+  void crash_store() {
+    if (!store->get_damage().has_damaged_file() || store->get_damage().needs_replacement()) {
+      reopen_store();
+      return;
+    }
+    // No compaction runs, so a copy of the files is consistent.
+    const std::filesystem::path copy = root_directory / "copy";
+    std::filesystem::copy(directory.parent_path(), copy, std::filesystem::copy_options::recursive);
+    snapshot.reset();
+    store.reset();
+    std::filesystem::remove_all(directory.parent_path());
+    std::filesystem::rename(copy, directory.parent_path());
+    reopen_store();
+  }
+
   void damage_file() {
     const uint64_t kind = draw_number(20);
     const auto paths = list_files(directory, kind < 17 ? ".sst" : (kind < 19 ? ".blob" : "MANIF"));
@@ -231,7 +247,7 @@ TEST_P(RandomDamage, RepairedStoreEqualsTheModel) {
       [&] { repair_intervals(false); },
       [&] { draw_number(3) == 0 ? clear_read_faults() : replace_store_if_needed(); },
       [&] { collect_garbage(); },
-      [&] { reopen_store(); },
+      [&] { crash_store(); },
       repair_partly_cached_table,
       renew_snapshot};
   for (int index = 0; index < kStepCount && !HasFailure(); ++index) {

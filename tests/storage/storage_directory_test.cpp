@@ -150,6 +150,13 @@ TEST_F(StorageDirectoryTest, OriginShowsAnOldRepairAndACopy) {
   expect_empty_with_old_files_kept(".blob");
 }
 
+TEST_F(StorageDirectoryTest, OriginStaysForgotten) {
+  get_or_abort(open_directory())->get_store().get_damage().forget_origin();
+
+  EXPECT_EQ(get_or_abort(open_directory())->get_store().get_damage().get_origin(),
+            proto::STORE_ORIGIN_UNKNOWN);
+}
+
 TEST_F(StorageDirectoryTest, OriginOfABackupWithoutItsTimesIsUnknown) {
   last_write_time(find_file("FORMAT"),
                   std::filesystem::file_time_type::clock::now() + std::chrono::hours(1));

@@ -133,6 +133,60 @@ TEST_F(StoreDamage, TableIsKeptUnchangedUntilItsRepair) {
   EXPECT_FALSE(store->read_value("150"));
 }
 
+TEST_F(StoreDamage, StepsOfARepairAddNoTablesBesideAWriter) {
+  flip_bit(table, find_value_offset(table, "150"));
+  ASSERT_FALSE(store->read_value("150"));
+  const size_t table_count = list_files(directory, ".sst").size();
+  const KeyInterval interval = list_intervals().at(0);
+
+  for (auto record = expected.lower_bound(interval.begin); record->first < "150"; ++record) {
+    store->apply_batch(make_batch({{"other", expected["other"] = record->first}}));
+    store->repair_interval({list_intervals().at(0).begin, record->first + '\0'},
+                           make_batch({{record->first, record->second}}));
+  }
+  EXPECT_EQ(list_files(directory, ".sst").size(), table_count);
+  repair_store();
+
+  // This is what a crash would leave.
+  const std::filesystem::path copy = root_directory / "copy";
+  std::filesystem::copy(directory, copy);
+  EXPECT_TRUE(read_range(*get_or_abort(open_rocksdb_store(copy, {}))) == expected);
+}
+
+TEST_F(StoreDamage, CompactionWhoseReadErrorHasEndedIsRepeatedOnce) {
+  const uint64_t offset = find_value_offset(table, "150");
+  for (const bool needs_replacement : {false, true}) {
+    // The compaction misreads the byte, and the inspection does not.
+    add_read_fault(table, offset, ReadFault::kIntermittent);
+    EXPECT_THROW(collect_garbage(), std::runtime_error);
+    clear_read_faults();
+    reopen_store();
+    EXPECT_EQ(store->get_damage().needs_replacement(), needs_replacement);
+    EXPECT_EQ(store->get_damage().has_damage(), needs_replacement);
+  }
+}
+
+TEST_F(StoreDamage, ScanBeyondATableWithAnUnreadableIndexEnds) {
+  const std::filesystem::path other_table = table;
+  store->apply_batch(make_batch({{"100", "new"}}));
+  store.reset();
+  table = list_files(directory, ".sst").back();
+  // A rebuilt table has a single index block, which follows its data and which every seek reads.
+  const uint64_t index_offset = find_filter_offset();
+  flip_bit(table, std::filesystem::file_size(table) - 1);
+  reopen_store();
+  flip_bit(table, index_offset);
+  // The mask of another table's block evicts that index from the cache.
+  flip_bit(other_table, find_value_offset(other_table, "150"));
+  ASSERT_FALSE(store->read_value("150"));
+  store->collect_garbage({});
+
+  const auto visit_record = [](std::string_view, std::string_view) { return true; };
+  EXPECT_EQ(store->scan_until_damage("200", {}, visit_record).value_or(KeyInterval()).end,
+            kKeyLimit);
+  EXPECT_FALSE(store->scan_until_damage(kKeyLimit, {}, visit_record));
+}
+
 TEST_F(StoreDamage, DamageEndsWithTheReadErrors) {
   for (const bool is_restarted : {false, true}) {
     for (const ReadFault fault : {ReadFault::kWrongByte, ReadFault::kIoError}) {
