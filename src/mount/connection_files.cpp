@@ -2,12 +2,12 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <unistd.h>
 
 #include <sstream>
 #include <string>
 
 #include "system/detached_mount.h"
+#include "system/fuse_control.h"
 
 namespace epochfs::mount {
 
@@ -32,12 +32,7 @@ Result<FileDescriptor> open_connection_file(const system::MountEntry& mount,
 // The kernel removes the files of a connection when it destroys the superblock.
 bool is_aborted_in_use(int device_descriptor, const FileDescriptor& connection_directory) {
   pollfd device{.fd = device_descriptor, .events = 0, .revents = 0};
-  if (poll(&device, 1, 0) != 1) {
-    return false;
-  }
-  const FileDescriptor file(openat(connection_directory.get(), "waiting", O_RDONLY | O_CLOEXEC));
-  char digit = 0;
-  return file.is_valid() && read(file.get(), &digit, 1) == 1;
+  return poll(&device, 1, 0) == 1 && system::read_request_count(connection_directory.get());
 }
 
 }  // namespace epochfs::mount

@@ -281,14 +281,20 @@ TEST_P(FullFileSystem, AnAsynchronousWriteIntoAFilledLastPageChangesOnlyItsCount
   std::string expected = remote_.read_file(get_path(0)).value();
   const uint64_t admission_count = get_probe_counter("fuse.unreserved_write_admitted");
   uint64_t written_bytes = 0;
+  Thread* writer = nullptr;
   start_thread([&] {
-    machine_.scheduler.get_current_thread().write_call_number = SYS_io_uring_enter;
-    machine_.scheduler.get_current_thread().scheduling_delay = 300ms;
+    writer = &machine_.scheduler.get_current_thread();
+    writer->write_call_number = SYS_io_uring_enter;
     std::ignore = write_file(file, 0, std::string(kBlockBytes + 8, 'w'), written_bytes);
   });
   run_thread([&] {
     machine_.scheduler.wait_until("admission", [&] {
-      return get_probe_counter("fuse.unreserved_write_admitted") != admission_count;
+      const bool is_admitted =
+          get_probe_counter("fuse.unreserved_write_admitted") != admission_count;
+      if (is_admitted) {
+        writer->scheduling_delay = 300ms;  // The reply to its GETXATTR has not woken it yet.
+      }
+      return is_admitted;
     });
     ASSERT_TRUE(store_byte(file, kBlockBytes + 8));
     EXPECT_FALSE(file.get_inode().pages.contains(0));

@@ -27,6 +27,8 @@ enum class FaultLevel : uint8_t {
   kLong,
 };
 
+constexpr uint64_t kSmallBackgroundCount = 4;
+
 SimulatedClusterOptions draw_cluster_options(uint64_t seed, SeededRandom& random) {
   SimulatedClusterOptions options{
       .seed = seed,
@@ -93,6 +95,9 @@ class MountSimulation {
     const auto draw_options = [&] {
       MountOptions options = draw_mount_options(seed, random_);
       options.uses_ring = uses_ring;
+      if (seed % 3 == 2) {
+        options.coherence.max_background_count = kSmallBackgroundCount;
+      }
       options.kernel_version = uses_ring ? kPruneVersion : options.kernel_version;
       return options;
     };

@@ -170,10 +170,12 @@ TEST_F(EventOrder, APageJobStopsWaitingForATruncationWhenTheReservationEnds) {
       *start_request(kCallerThreadId,
                      {.kind = RequestKind::kMutation, .file_id = file_id_, .is_truncation = true}));
   bool is_job_finished = false;
-  coherence_.get_pages().run_after_write_back(make_object_range(file_id_),
-                                              [&] { is_job_finished = true; });
-  ASSERT_EQ(kernel_.page_jobs.size(), 1);
-  kernel_.page_jobs.back()();
+  coherence_.get_pages().drop_pages(file_id_, kAllPages, [&] { is_job_finished = true; });
+  for (const size_t job_count : {1, 2}) {  // The invalidation, and the wait for queued requests.
+    ASSERT_EQ(kernel_.page_jobs.size(), job_count);
+    const Task finish_job = kernel_.page_jobs.back();
+    finish_job();
+  }
   cluster_.run_for(std::chrono::milliseconds(1));
   ASSERT_FALSE(is_job_finished);
   coherence_.get_writes().close_file(file_id_, mode);

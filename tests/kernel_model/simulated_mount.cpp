@@ -20,6 +20,11 @@ using namespace std::chrono_literals;
 constexpr Duration kMonitorInterval = 200ms;
 constexpr Duration kStalePeriodInterval = 2ms;
 
+fuse::CoherenceOptions add_request_counter(fuse::CoherenceOptions options, const Machine& machine) {
+  options.count_kernel_requests = [&machine] { return machine.connection.get_request_count(); };
+  return options;
+}
+
 }  // namespace
 
 // The simulated process, which exists only after the adapter that its client needs.
@@ -62,9 +67,10 @@ SimulatedMount::SimulatedMount(SimulatedCluster& cluster, uint32_t index,
       channel_(fuse::FuseChannel::create(nullptr, {}, {}).value()),
       adapter_(std::make_unique<fuse::FuseAdapter>(
           *runtime_, *channel_, notifier_,
-          fuse::FuseAdapterOptions{.state_path = std::filesystem::temp_directory_path(),
-                                   .page_expiry = options.page_expiry,
-                                   .coherence = options.coherence})) {
+          fuse::FuseAdapterOptions{
+              .state_path = std::filesystem::temp_directory_path(),
+              .page_expiry = options.page_expiry,
+              .coherence = add_request_counter(options.coherence, machine_)})) {
   client_ = &cluster.add_client(
       {.site_index = options.site_index,
        .callbacks = {.upper_cache = &adapter_->get_coherence(),
@@ -75,6 +81,7 @@ SimulatedMount::SimulatedMount(SimulatedCluster& cluster, uint32_t index,
   notifier_.attach_process(client_->get_process());
   adapter_->attach_client(client_->get_client());
   machine_.connection.uses_ring = options.uses_ring;
+  machine_.connection.max_background_count = options.coherence.max_background_count;
   if (options.uses_ring) {
     adapter_->get_runner().expect_lost_interrupts();
   }

@@ -56,6 +56,7 @@ class SimulatedMount {
   // Fails unless a long fault or a case of README.md explains each loss.
   [[nodiscard]] Result<void> check_losses(bool may_end_session) const;
   [[nodiscard]] uint64_t get_known_inode_count() const;
+  [[nodiscard]] fuse::Coherence& get_coherence() { return adapter_->get_coherence(); }
   [[nodiscard]] Machine& get_machine() { return machine_; }
   [[nodiscard]] TestClient& get_client() { return *client_; }
 

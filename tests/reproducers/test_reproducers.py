@@ -22,7 +22,7 @@ def list_cases():
     for line in (DIRECTORY / "bugs.txt").read_text().splitlines():
         number, state, *arguments = line.split()
         # The scripts for other kernels run only in a guest.
-        if number != "#" and not state.startswith("linux-"):
+        if number != "#" and not state.startswith(("guest", "linux-")):
             assert state in ("fixed", "open", "race"), line
             xfail = pytest.mark.xfail(
                 raises=BugReproduced, strict=state == "open", reason=f"bug {number}"

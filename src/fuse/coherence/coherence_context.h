@@ -21,10 +21,16 @@ class PageCoherence;
 class WriteCoherence;
 class RecallSequencer;
 
+// See BackgroundQueue.
+inline constexpr uint32_t kMaxBackgroundRequestCount = 4096;
+
 struct CoherenceOptions {
   uint64_t max_name_count = UINT64_MAX;  // See InodeTable.
   uint64_t page_bytes = 4 * kKiB;
   bool has_open_requests = true;  // See MountOptions.
+  uint64_t max_background_count = kMaxBackgroundRequestCount;
+  // Returns the number of the kernel's unfinished requests, sent or not. Does not block.
+  std::function<uint64_t()> count_kernel_requests = [] { return uint64_t{0}; };
   // Whether the connection is aborted while the kernel still has the file system. Does not block.
   std::function<bool()> is_aborted_in_use = [] { return false; };
 };

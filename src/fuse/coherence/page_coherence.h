@@ -31,9 +31,6 @@ class PageCoherence : CoherenceContext {
   explicit PageCoherence(const CoherenceContext& context) : CoherenceContext(context) {}
 
   // pages.cpp
-  // Runs `task` once the stores to mappings of the files in `range` have been passed to the client:
-  // at once if there can be none.
-  void run_after_write_back(const KeyRange& range, Task task);
   // Each returns a range with every file to which the change can give access.
   [[nodiscard]] KeyRange get_range_below_inode(InodeId inode_id);
   [[nodiscard]] KeyRange get_range_below_name(InodeId parent_id, std::string_view name);
@@ -71,6 +68,14 @@ class PageCoherence : CoherenceContext {
     return discarding_ids_.contains(inode_id);
   }
 
+  // write_backs.cpp
+  // Runs `task` once the stores to mappings of the files in `range` have been passed to the client:
+  // at once if there can be none. The call that waits for `task` holds the lock of `locked_id`.
+  void run_after_write_back(const KeyRange& range, Task task, InodeId locked_id = 0);
+  // The same for all stores whose write-back the kernel has started.
+  void run_after_started_write_backs(Task task);
+  void review_write_back_waits();
+
   // reads.cpp
   // Reads `request.range` of `request.file_id`, for a handle that was opened with `mode`.
   Result<std::string> read_data(Request& request, client::Operation& operation,
@@ -99,7 +104,7 @@ class PageCoherence : CoherenceContext {
 
   // One call of release_page_space.
   struct SpaceRelease {
-    enum class Phase : uint8_t { kQueued, kPages, kLock, kWriteBacks };
+    enum class Phase : uint8_t { kQueued, kPages, kWriteBacks };
 
     InodeId file_id = 0;
     std::vector<ByteRange> ranges;
@@ -107,18 +112,39 @@ class PageCoherence : CoherenceContext {
     client::KeptPages kept;
     Phase phase = Phase::kQueued;
     std::shared_ptr<bool> is_phase_complete;
-    TimePoint probe_time;                            // Of the next probe_lock_holder.
-    uint64_t last_write_back_sequence = UINT64_MAX;  // It waits for no write-back after this.
-    bool has_probed_lock = false;
+    std::shared_ptr<bool> has_probed_lock = std::make_shared<bool>(false);
   };
+
+  // One call of follow_write_backs.
+  struct WriteBackWait {
+    InodeId file_id = 0;
+    std::function<void(bool has_probed_lock)> on_done;  // Null once it has been scheduled.
+    TimePoint probe_time;                               // Of the next probe_lock_holder.
+    std::optional<uint64_t> last_sequence;  // Of the requests, once its write-backs have arrived.
+    bool has_probed_lock = false;
+    bool has_passed_lock = false;
+  };
+  using FileStep = std::function<void(InodeId file_id, const Task& on_done)>;
 
   // pages.cpp
   void start_page_job(InodeId inode_id);
   void finish_page_job(InodeId inode_id);
-  void drop_next_file(const std::shared_ptr<std::vector<InodeId>>& file_ids,
-                      const Task& on_dropped);
   void fail_write_backs(InodeId inode_id, const ByteRange& range,
                         const std::optional<Error>& error);
+
+  // write_backs.cpp
+  [[nodiscard]] std::vector<InodeId> list_written_files(const KeyRange& range);
+  void run_for_files(std::vector<InodeId> file_ids, Task task, const FileStep& step);
+  void run_for_next_file(const std::shared_ptr<std::vector<InodeId>>& file_ids,
+                         const FileStep& step, const Task& on_file_done);
+  void start_write_back(InodeId file_id, const Task& on_started);
+  // Runs `on_done` once each write-back of the file that the kernel has started is answered.
+  // `is_locked` tells whether a call that waits for it holds the lock of the inode.
+  void follow_write_backs(InodeId file_id, bool is_locked,
+                          std::function<void(bool has_probed_lock)> on_done);
+  [[nodiscard]] bool has_passed_lock(InodeId file_id);
+  void follow_queued_write_backs(const std::shared_ptr<WriteBackWait>& wait);
+  [[nodiscard]] bool finish_write_back_wait(WriteBackWait& wait);
 
   // reads.cpp
   Result<void> admit_fill(Request& fill, const KernelInode& inode);
@@ -134,6 +160,7 @@ class PageCoherence : CoherenceContext {
 
   absl::btree_set<InodeId> reserved_ids_;  // The files with reserved pages.
   std::list<SpaceRelease> space_releases_;
+  std::vector<std::shared_ptr<WriteBackWait>> write_back_waits_;  // Those that are polled.
   // The space that stores could need in the pages that were filled without it and are not dropped.
   uint64_t unreserved_fill_bytes_ = 0;
   absl::btree_multiset<InodeId> discarding_ids_;  // One for each running discard_pages.

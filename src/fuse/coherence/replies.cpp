@@ -254,11 +254,12 @@ void ReplyTracker::start_thread_scan() {
   auto on_scanned = [this, tasks_by_inode =
                                std::exchange(thread_scan_tasks_, {})](const std::vector<InodeId>&) {
     for (const auto& entry : tasks_by_inode) {
-      kernel_.invalidate_pages(entry.first, {}, /*may_be_dirty=*/true, {}, [tasks = entry.second] {
-        for (const Task& task : tasks) {
-          task();
-        }
-      });
+      requests_.get_background_queue().run_after_queued_requests(entry.first,
+                                                                 [tasks = entry.second] {
+                                                                   for (const Task& task : tasks) {
+                                                                     task();
+                                                                   }
+                                                                 });
     }
     is_scanning_threads_ = false;
     start_thread_scan();

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "fuse/coherence/background_queue.h"
 #include "fuse/coherence/coherence_context.h"
 #include "runtime/timer.h"
 
@@ -75,6 +76,7 @@ class RequestTracker : CoherenceContext {
   void end_own_call() { --own_call_count_; }
   uint64_t allocate_sequence() { return ++last_sequence_; }
   [[nodiscard]] uint64_t get_last_sequence() const { return last_sequence_; }
+  [[nodiscard]] BackgroundQueue& get_background_queue() { return background_queue_; }
   [[nodiscard]] Duration get_poll_clock() const { return poll_clock_; }
 
  private:
@@ -85,6 +87,7 @@ class RequestTracker : CoherenceContext {
   };
 
   ResumeCallback resume_request_;
+  BackgroundQueue background_queue_{static_cast<const CoherenceContext&>(*this)};
   std::map<InodeId, Activity> activities_;
   std::vector<RequestPointer> polled_requests_;
   uint64_t last_sequence_ = 0;  // Numbers requests, replies, invalidations and page jobs.

@@ -26,6 +26,7 @@ void RequestTracker::start_request(Request& request) {
       inodes_.pack_idle_inodes();
     });
   }
+  background_queue_.start_request(request);
   resizes_.end_previous_resizes(request);
   if (request.kind == RequestKind::kWriteBack) {
     writes_.find_punched_parts(request);
@@ -42,6 +43,7 @@ void RequestTracker::hold_request(Request& request) {
   request.is_held_own_request = is_own_request(request);
   held_own_request_count_ += request.is_held_own_request ? 1 : 0;
   request.hold_start_time = poll_clock_;
+  background_queue_.hold_request(request);
   track_request(request);
 }
 
@@ -70,6 +72,7 @@ void RequestTracker::finish_request(Request& request, std::errc code) {
   writes_.record_write_result(request, code);
   held_request_count_ -= request.is_held ? 1 : 0;
   held_own_request_count_ -= request.is_held_own_request ? 1 : 0;
+  background_queue_.finish_request(request);
   resizes_.forget_locked_files(request);
   watches_.end_watcher_wait(request);
   const bool was_tracked = std::exchange(request.is_tracked, false);
@@ -153,6 +156,7 @@ void RequestTracker::schedule_poll() {
   }
   poll_timer_.start_once(kPollInterval, [this, start_time = runtime_.get_time()] {
     poll_clock_ += std::min(runtime_.get_time() - start_time, kMaxCountedPollInterval);
+    pages_.review_write_back_waits();
     pages_.review_space_releases();
     resume_requests(polled_requests_);
     recalls_.review_drains();

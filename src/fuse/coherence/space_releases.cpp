@@ -37,7 +37,7 @@ void PageCoherence::review_space_releases() {
     release->kept.has_write =
         resizes_.has_held_lock(file_id) ||
         (resizes_.has_resize(file_id) &&
-         !(release->has_probed_lock && writes_.release_stalled_write(file_id)));
+         !(*release->has_probed_lock && writes_.release_stalled_write(file_id)));
     release->on_done(release->kept);
     release = space_releases_.erase(release);
   }
@@ -68,31 +68,14 @@ bool PageCoherence::advance_space_release(SpaceRelease& release) {
         });
   }
   if (release.phase == Phase::kPages && *release.is_phase_complete) {
-    resizes_.watch_locked_resize(file_id);
-    kernel_.pass_inode_lock(file_id, start_phase(release, Phase::kLock));  // See pass_inode_locks.
-    release.probe_time = runtime_.get_time() + kProbeInterval;
+    follow_write_backs(file_id, /*is_locked=*/false,
+                       [has_probed_lock = release.has_probed_lock,
+                        on_done = start_phase(release, Phase::kWriteBacks)](bool has_probed) {
+                         *has_probed_lock = has_probed;
+                         on_done();
+                       });
   }
-  if (release.phase == Phase::kLock) {
-    if (*release.is_phase_complete || resizes_.has_held_lock(file_id)) {
-      kernel_.invalidate_pages(file_id, {}, /*may_be_dirty=*/true, {},
-                               start_phase(release, Phase::kWriteBacks));
-    } else if (runtime_.get_time() >= release.probe_time) {
-      PROBE("fuse.space_release_probed");
-      release.has_probed_lock = true;
-      release.probe_time = runtime_.get_time() + kProbeInterval;
-      resizes_.probe_lock_holder(
-          file_id, [is_complete = release.is_phase_complete] { *is_complete = true; });
-    }
-  }
-  if (release.phase != Phase::kWriteBacks || !*release.is_phase_complete) {
-    return false;
-  }
-  release.last_write_back_sequence =
-      std::min(release.last_write_back_sequence, requests_.get_last_sequence());
-  return !requests_.has_held_request(file_id, [&](const Request& request) {
-    return request.kind == RequestKind::kWriteBack &&
-           request.arrival_sequence <= release.last_write_back_sequence;
-  });
+  return release.phase == Phase::kWriteBacks && *release.is_phase_complete;
 }
 
 // Returns the task that completes `phase`. The tasks of earlier calls no longer affect `release`.

@@ -87,8 +87,8 @@ void FuseAdapter::run_request(fuse_req_t handle, FuseRequest::Body body) {
 }
 
 void FuseAdapter::run_after_write_back(const KeyRange& range, const FuseRequestPointer& request) {
-  coherence_.get_pages().run_after_write_back(range,
-                                              [this, request] { runner_->run_request(request); });
+  coherence_.get_pages().run_after_write_back(
+      range, [this, request] { runner_->run_request(request); }, request->addressed_inode_id);
   if (request->handle != nullptr) {
     runner_->hold_request(request);
   }

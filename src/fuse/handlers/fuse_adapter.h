@@ -76,6 +76,7 @@ class FuseAdapter {
   void run_request(fuse_req_t handle, FuseRequest::Body body);
   void run_mutation(fuse_req_t handle, FuseRequest::Body body);
   // Runs `request` once the stores to mappings of the files in `range` have reached the client.
+  // Its call must hold the lock of the addressed inode, unless that is a directory.
   void run_after_write_back(const KeyRange& range, const FuseRequestPointer& request);
   // Ends an attempt that needs the system call of a caller that is still running, and repeats it.
   [[nodiscard]] tl::unexpected<Error> wait_for_caller_sleep(FuseRequest& request);

@@ -1,64 +1,53 @@
 #pragma once
 
-#include <unistd.h>
-
-#include <atomic>
+#include <functional>
+#include <future>
 #include <memory>
 #include <optional>
 #include <string>
 
 #include "base/file_descriptor.h"
 #include "fuse/handlers/fuse_adapter.h"
-#include "fuse/transport/fuse_channel.h"
+#include "fuse/transport/relay_device.h"
+#include "net/background_pool.h"
 #include "net/threaded_runtime.h"
-#include "system/loop_device.h"
 
 namespace epochfs::fuse {
 
-// Observes sync(2) and syncfs(2) on kernels that send no SYNCFS. Needs root.
-//
-// Both calls end by writing back the page cache of the mount's block device. The relay provides
-// that device: a loop device of one page, whose backing file is a second FUSE mount without a
-// path. The reply to each WRITE waits for a save, and the page is dirtied again before that save
-// starts. So a caller either writes the page, or waits for a write whose save has not started
-// yet.
+// Makes sync(2) and syncfs(2) save on kernels that send no SYNCFS. Both calls end with a sync of
+// the mount's block device, which is a RelayDevice.
 class SyncRelay {
  public:
   // `runtime` must outlive the result. Must not be called from a task.
   [[nodiscard]] static Result<std::unique_ptr<SyncRelay>> start(net::ThreadedRuntime& runtime);
-  // Must follow stop_relaying and the replies to all saves. Must not be called from a task.
-  ~SyncRelay();
 
-  [[nodiscard]] const std::string& get_device_path() const { return device_.path; }
-  // Must follow the mount of the device, which drops its pages. Must not be called from a task.
-  [[nodiscard]] Result<void> start_relaying(FuseAdapter& adapter);
-  // The kernel reports a failed write-back to the next syncfs, however late. Does not block.
-  void clear_error() const;
-  // Makes further writes fail at once. Must be called from a task.
-  void stop_relaying() { is_stopped_ = true; }
+  [[nodiscard]] const std::string& get_device_path() const { return device_->get_path(); }
+  // See RelayDevice::start_relaying. Must not be called from a task.
+  [[nodiscard]] Result<void> start_relaying(FuseAdapter& adapter,
+                                            const FileDescriptor& connection_directory);
+  // Follows a recovery, so that no later descriptor gets the error of an earlier save. The
+  // remaining methods must be called from a task.
+  void clear_errors(const Task& on_done);
+  // Must precede the destruction. All further syncs succeed if `is_saved`, and otherwise fail.
+  void stop_relaying(bool is_saved);
 
  private:
-  struct PendingWrite {
-    fuse_req_t handle = nullptr;
-    size_t size_bytes = 0;
-  };
+  explicit SyncRelay(net::ThreadedRuntime& runtime) : runtime_(runtime) {}
 
-  SyncRelay() = default;
+  // Runs on the thread of the device.
+  [[nodiscard]] RelayDevice::SaveResult save_changes();
+  void start_save();
+  void finish_save(RelayDevice::SaveResult result);
+  void run_own_call(std::function<FileDescriptor()> call);
 
-  [[nodiscard]] static fuse_lowlevel_ops make_operations();
-  [[nodiscard]] Result<FileDescriptor> open_image(net::ThreadedRuntime& runtime);
-  [[nodiscard]] Result<void> start_holder();
-  [[nodiscard]] Result<void> dirty_page() const;
-  void answer_write(const PendingWrite& write, const Result<void>& dirtying_result);
-
-  const std::string image_ = std::string(getpagesize(), '\0');
-  std::atomic<FuseAdapter*> adapter_ = nullptr;  // Set while relaying.
-  std::optional<PendingWrite> pending_write_;    // Of the only worker.
+  net::ThreadedRuntime& runtime_;
+  FuseAdapter* adapter_ = nullptr;
+  std::optional<std::promise<RelayDevice::SaveResult>> pending_save_;
   bool is_stopped_ = false;
-  std::unique_ptr<FuseChannel> channel_;
-  system::LoopDevice device_;
-  FileDescriptor holder_pipe_;
-  pid_t holder_pid_ = -1;
+  bool has_failed_ = false;  // Since the last clear_errors.
+  Lifetime lifetime_;
+  net::BackgroundPool jobs_{"sync-relay"};
+  std::unique_ptr<RelayDevice> device_;
 };
 
 }  // namespace epochfs::fuse

@@ -67,13 +67,6 @@ void KernelNotifier::stop_threads() {
   }
 }
 
-void KernelNotifier::run_after_queued_requests(InodeId file_id, Task task) {
-  submit_job([this, file_id, task = std::move(task)]() mutable {
-    channel_.wait_for_queued_requests(file_id);
-    return std::move(task);
-  });
-}
-
 void KernelNotifier::invalidate_inode(InodeId inode_id) {
   send_inode_notification(channel_, inode_id);
 }

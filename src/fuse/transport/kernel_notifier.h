@@ -26,8 +26,6 @@ class KernelNotifier final : public Kernel {
   // Drops the queued jobs and waits for the running ones, so `channel` must still answer requests.
   // Afterwards no callback runs. Idempotent. Must not be called from a task.
   void stop_threads();
-  // Runs `task` in the runtime after FuseChannel::wait_for_queued_requests.
-  void run_after_queued_requests(InodeId file_id, Task task);
 
   void invalidate_inode(InodeId inode_id) override;
   void invalidate_inodes(std::vector<InodeId> inode_ids, std::vector<pid_t> thread_ids,

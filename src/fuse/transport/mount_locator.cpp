@@ -92,6 +92,13 @@ FileDescriptor MountLocator::open_root() const {
   return open_inode(root_id_, FUSE_ROOT_ID, /*thread_id=*/0);
 }
 
+FileDescriptor MountLocator::open_file(InodeId inode_id, uint64_t node_id, int flags) const {
+  const FileDescriptor path = open_inode(inode_id, node_id, /*thread_id=*/0);
+  return path.is_valid() ? FileDescriptor(open(fmt::format("/proc/self/fd/{}", path.get()).c_str(),
+                                               flags | O_CLOEXEC))
+                         : FileDescriptor();
+}
+
 bool MountLocator::is_opening_mount(pid_t thread_id) const {
   OpeningThreads& threads = *opening_threads_;
   const MutexLock lock(threads.mutex);

@@ -55,12 +55,10 @@ InodePointer instantiate_inode(Machine& machine, const fuse_entry_param& entry,
 }
 
 void send_forget(Machine& machine, InodeId inode_id, uint64_t lookup_count) {
-  machine.connection.send_background_request(
-      fmt::format("FORGET {:x} count={}", inode_id, lookup_count), nullptr,
-      [=](const auto& operations, fuse_req_t request) {
-        operations.forget(request, inode_id, lookup_count);
-      },
-      [](const Result<FuseReply>&) {});
+  machine.connection.send_forget(fmt::format("FORGET {:x} count={}", inode_id, lookup_count),
+                                 [=](const auto& operations, fuse_req_t request) {
+                                   operations.forget(request, inode_id, lookup_count);
+                                 });
 }
 
 void apply_attributes(Inode& inode, const fuse_entry_param& reply, uint64_t request_version) {

@@ -34,6 +34,7 @@ void FuseConnection::abort_connection() {
   is_aborted_ = true;
   queued_ids_.clear();
   unwritten_ids_.clear();
+  background_queue_.clear();
   while (!requests_.empty()) {
     end_request(requests_.begin()->first, ENOTCONN);
   }
@@ -45,9 +46,9 @@ Result<FuseReply> FuseConnection::send_request(std::string description, Dispatch
   scheduler_.allow_preemption();
   const Thread& thread = scheduler_.get_current_thread();
   std::optional<Result<FuseReply>> result;
-  send_background_request(std::move(description), &thread, std::move(dispatcher),
-                          [&](const Result<FuseReply>& reply) { result = reply; });
-  const uint64_t request_id = last_request_id_;
+  const uint64_t request_id = add_request(std::move(description), &thread,
+                                          [&](const Result<FuseReply>& reply) { result = reply; });
+  queue_request(request_id, std::move(dispatcher));
   scheduler_.wait_until("reply", [&] { return result || thread.signal != Signal::kNone; });
   if (!result && uses_ring && queued_ids_.contains(request_id)) {
     PROBE("kernel.interrupt_lost");
@@ -64,9 +65,41 @@ Result<FuseReply> FuseConnection::send_request(std::string description, Dispatch
 
 void FuseConnection::send_background_request(std::string description, const Thread* caller,
                                              Dispatcher dispatcher, ReplyCallback on_reply) {
+  if (caller != nullptr) {  // fuse_block_alloc.
+    scheduler_.wait_until("background slot",
+                          [this] { return active_background_ids_.size() < max_background_count; });
+  }
+  if (const uint64_t request_id =
+          add_request(std::move(description), caller, std::move(on_reply))) {
+    background_queue_.emplace_back(request_id, std::move(dispatcher));
+    flush_background_queue();
+  }
+}
+
+void FuseConnection::send_forget(std::string description, Dispatcher dispatcher) {
+  queue_request(add_request(std::move(description), nullptr, [](const Result<FuseReply>&) {}),
+                std::move(dispatcher));
+}
+
+// flush_bg_queue.
+void FuseConnection::flush_background_queue() {
+  while (!background_queue_.empty() && active_background_ids_.size() < max_background_count) {
+    auto [request_id, dispatcher] = std::move(background_queue_.front());
+    background_queue_.pop_front();
+    active_background_ids_.insert(request_id);
+    queue_request(request_id, std::move(dispatcher));
+  }
+  if (!background_queue_.empty()) {
+    PROBE("kernel.background_request_queued");
+  }
+}
+
+// Returns 0 if the request has failed.
+uint64_t FuseConnection::add_request(std::string description, const Thread* caller,
+                                     ReplyCallback on_reply) {
   if (is_aborted_) {
     on_reply(make_failure(ENOTCONN));
-    return;
+    return 0;
   }
   const uint64_t request_id = ++last_request_id_;
   fuse_req& request = requests_[request_id];
@@ -78,6 +111,13 @@ void FuseConnection::send_background_request(std::string description, const Thre
     request.context = {.uid = caller->user_id, .gid = caller->user_id, .pid = caller->id};
   }
   scheduler_.log_event("request {} {}", request_id, request.description);
+  return request_id;
+}
+
+void FuseConnection::queue_request(uint64_t request_id, Dispatcher dispatcher) {
+  if (request_id == 0) {
+    return;
+  }
   queued_ids_.insert(request_id);
   run_on_worker([this, request_id, dispatcher = std::move(dispatcher)] {
     if (queued_ids_.erase(request_id) != 0) {
@@ -124,6 +164,9 @@ void FuseConnection::end_request(uint64_t request_id, int error_number) {
   {
     const auto node = requests_.extract(request_id);
     const fuse_req& request = node.mapped();
+    if (active_background_ids_.erase(request_id) != 0) {
+      flush_background_queue();
+    }
     request.on_reply(error_number == 0 ? Result<FuseReply>(request.reply)
                                        : make_failure(error_number));
   }

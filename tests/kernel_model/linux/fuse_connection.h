@@ -3,11 +3,13 @@
 #include <sys/stat.h>
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/result.h"
@@ -74,9 +76,12 @@ class FuseConnection {
 
   // fuse_simple_request: the calling thread sleeps until the reply, and applies it when it runs.
   Result<FuseReply> send_request(std::string description, Dispatcher dispatcher);
-  // fuse_simple_background: `on_reply` runs while the daemon writes the reply.
+  // fuse_simple_background: `on_reply` runs while the daemon writes the reply. The request waits in
+  // bg_queue while `max_background_count` others are active. A `caller` first waits for a slot.
   void send_background_request(std::string description, const Thread* caller, Dispatcher dispatcher,
                                ReplyCallback on_reply);
+  // fuse_queue_forget.
+  void send_forget(std::string description, Dispatcher dispatcher);
 
   // For the daemon.
   void send_reply(fuse_req& request, int error_number);
@@ -86,12 +91,17 @@ class FuseConnection {
   void wait_for_queued_requests();
 
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
+  [[nodiscard]] uint64_t get_request_count() const { return requests_.size(); }
   [[nodiscard]] std::string describe_requests() const;
 
   bool uses_ring = false;
+  uint64_t max_background_count = UINT64_MAX;
   uint64_t recovery_count = 0;  // The runs of `epochfs recover`.
 
  private:
+  uint64_t add_request(std::string description, const Thread* caller, ReplyCallback on_reply);
+  void queue_request(uint64_t request_id, Dispatcher dispatcher);
+  void flush_background_queue();
   void run_on_worker(Task task);
   void end_request(uint64_t request_id, int error_number);
   void interrupt_request(uint64_t request_id);
@@ -103,6 +113,8 @@ class FuseConnection {
   std::map<uint64_t, fuse_req> requests_;
   std::set<uint64_t> queued_ids_;     // Not dispatched yet.
   std::set<uint64_t> unwritten_ids_;  // Answered, but the reply has not reached the kernel.
+  std::set<uint64_t> active_background_ids_;
+  std::deque<std::pair<uint64_t, Dispatcher>> background_queue_;
   uint64_t last_request_id_ = 0;
   bool is_aborted_ = false;
 };

@@ -89,31 +89,6 @@ void finish_read(Inode& inode, std::span<const PagePointer> pages, uint64_t requ
   }
 }
 
-// fuse_readahead: the absent pages below the size stay locked until the reply.
-void start_read_ahead(const HandlePointer& handle, uint64_t first_index) {
-  Inode& inode = *handle->inode;
-  Scheduler& scheduler = inode.machine.scheduler;
-  const uint64_t max_count = scheduler.get_random().draw_between(0, kMaxReadAheadPageCount);
-  std::vector<PagePointer> pages;
-  for (uint64_t index = first_index; pages.size() < max_count && !inode.pages.contains(index) &&
-                                     index * kPageBytes < inode.get_size_bytes();
-       ++index) {
-    pages.push_back(add_locked_page(inode, index));
-  }
-  if (pages.empty()) {
-    return;
-  }
-  wait_for_write_back(inode, {first_index, pages.back()->index});
-  scheduler.allow_preemption();
-  inode.machine.connection.send_background_request(
-      fmt::format("READ {:x} ahead page={} count={}", inode.id, first_index, pages.size()),
-      &scheduler.get_current_thread(),
-      make_read(inode.id, handle->info, first_index * kPageBytes, pages.size() * kPageBytes),
-      [handle, pages, version = inode.machine.attribute_version](const Result<FuseReply>& reply) {
-        finish_read(*handle->inode, pages, version, reply);
-      });
-}
-
 // fuse_flush_writepages and fuse_send_writepage: a WRITE is cut at the size that the kernel has
 // when it is sent. fuse_writepage_end does not advance the attribute version.
 void send_write_backs(Inode& inode) {
@@ -180,10 +155,34 @@ PagePointer grab_page(Inode& inode, uint64_t index) {
   return add_locked_page(inode, index);
 }
 
+void start_read_ahead(const HandlePointer& handle, uint64_t first_index, uint64_t max_count) {
+  Inode& inode = *handle->inode;
+  Scheduler& scheduler = inode.machine.scheduler;
+  std::vector<PagePointer> pages;
+  for (uint64_t index = first_index; pages.size() < max_count && !inode.pages.contains(index) &&
+                                     index * kPageBytes < inode.get_size_bytes();
+       ++index) {
+    pages.push_back(add_locked_page(inode, index));
+  }
+  if (pages.empty()) {
+    return;
+  }
+  wait_for_write_back(inode, {first_index, pages.back()->index});
+  scheduler.allow_preemption();
+  inode.machine.connection.send_background_request(
+      fmt::format("READ {:x} ahead page={} count={}", inode.id, first_index, pages.size()),
+      &scheduler.get_current_thread(),
+      make_read(inode.id, handle->info, first_index * kPageBytes, pages.size() * kPageBytes),
+      [handle, pages, version = inode.machine.attribute_version](const Result<FuseReply>& reply) {
+        finish_read(*handle->inode, pages, version, reply);
+      });
+}
+
 // fuse_do_readpage follows if there was no read-ahead or if it failed. Its caller unlocks the page.
 Result<PagePointer> read_page(const HandlePointer& handle, uint64_t index) {
   Inode& inode = *handle->inode;
-  start_read_ahead(handle, index);
+  Scheduler& scheduler = inode.machine.scheduler;
+  start_read_ahead(handle, index, scheduler.get_random().draw_between(0, kMaxReadAheadPageCount));
   if (const auto page = inode.pages.find(index);
       page != inode.pages.end() && page->second->is_valid) {
     PROBE("kernel.cached_page_used");
@@ -202,9 +201,11 @@ Result<PagePointer> read_page(const HandlePointer& handle, uint64_t index) {
   const bool had_blocked_size = blocks_smaller_size();
   const uint64_t refusal_count = get_probe_counter("fuse.fill_at_ignored_size");
   const uint64_t killed_write_count = get_probe_counter("fuse.fill_blocks_killed_write");
+  scheduler.get_current_thread().is_reading_page = true;
   const Result<FuseReply> reply = inode.machine.connection.send_request(
       fmt::format("READ {:x} page={}", inode.id, index),
       make_read(inode.id, handle->info, index * kPageBytes, kPageBytes));
+  scheduler.get_current_thread().is_reading_page = false;
   finish_read(inode, {&page, 1}, request_version, reply);
   if (!reply && reply.error().code == std::errc::io_error &&
       (((had_blocked_size || blocks_smaller_size()) &&

@@ -31,6 +31,8 @@ inline constexpr PageRange kAllPageIndexes{0, UINT64_MAX};
 [[nodiscard]] bool lock_page(Inode& inode, Page& page);
 // grab_cache_page_write_begin: returns the page locked, and creates it if it is absent.
 [[nodiscard]] PagePointer grab_page(Inode& inode, uint64_t index);
+// fuse_readahead: the absent pages below the size stay locked until the reply.
+void start_read_ahead(const HandlePointer& handle, uint64_t first_index, uint64_t max_count);
 // filemap_get_pages: returns the page unlocked. It was valid and cached at some time in the call.
 Result<PagePointer> read_page(const HandlePointer& handle, uint64_t index);
 

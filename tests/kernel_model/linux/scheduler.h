@@ -49,6 +49,7 @@ struct Thread {
   bool is_in_path_walk = false;          // Its stack has a frame of link_path_walk.
   bool is_checking_permission = false;   // Its stack has a frame of fuse_permission.
   bool is_reading = false;               // Its stack has a frame of filemap_read.
+  bool is_reading_page = false;          // Its stack has a frame of fuse_read_folio.
   bool is_writing = false;               // Its stack has a frame of fuse_file_write_iter.
   bool is_truncating = false;            // Its stack has a frame of do_truncate.
   CallInterface interface = CallInterface::kNative;

@@ -45,6 +45,10 @@ std::optional<std::string> make_thread_file(const Thread& thread, std::string_vi
     if (thread.is_clearing_gap) {
       return "truncate_pagecache_range\nfuse_file_write_iter";
     }
+    if (thread.is_reading_page) {
+      return thread.is_reading ? "fuse_read_folio\nfilemap_read+\nfuse_file_read_iter"
+                               : "fuse_read_folio";
+    }
     if (thread.is_invalidating_pages) {
       return "invalidate_inode_pages2_range\nfuse_do_getattr\ndo_statx";
     }
