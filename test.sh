@@ -106,6 +106,23 @@ run_stage_reproducers() {
     --override-ini junit_logging=out-err
 }
 
+# Linux lets a FUSE mount dirty about 0.15% of the memory, and some scripts need 120 MiB. A guest
+# uses only the memory that it touches.
+run_stage_kernels() {
+  local version guest_ids=() guest_id exit_status=0
+  for version in 6.1 6.12; do
+    GUEST_CPU_COUNT=8 GUEST_MEMORY=96G GUEST_TIMEOUT_SECONDS=900 \
+      scripts/run_on_kernel.sh "$version" scripts/test_in_guest.sh "$report_directory/$stage-$version" \
+      &>"$report_directory/$stage-$version.log" &
+    guest_ids+=("$!")
+  done
+  for guest_id in "${guest_ids[@]}"; do
+    wait "$guest_id" || exit_status=1
+  done
+  cat "$report_directory/$stage"-*.log
+  return "$exit_status"
+}
+
 # Usage: run_stages STAGE...
 # Continues after a failure, so that one run shows all failures.
 run_stages() {

@@ -316,7 +316,11 @@ TEST_P(PageCacheRace, AnExtensionZeroesNoDataWhileItsPageJobWaitsForAStarvedThre
   mount_.set_paused(true);
   start_thread(
       0ms, [&](Thread&) { access_mapping(file_, 0, /*is_store=*/true).value()->data[0] = 'c'; });
-  start_thread(1ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, 2)); });
+  start_thread(1ms, [&](Thread& thread) {
+    // An unknown call gets EINTR if the READ is answered before its GETXATTR.
+    thread.system_call = fmt::format("{} 0 0 0 0 0", SYS_ftruncate);
+    ASSERT_OK(truncate_file(file_, 2));
+  });
   Thread* opener = nullptr;
   start_thread(2ms, [&](Thread& thread) {
     opener = &thread;

@@ -11,23 +11,33 @@ from support.processes import RELEASED_BINARY
 from support.runner import BUG_EXIT_STATUS
 
 DIRECTORY = Path(__file__).resolve().parent
+GUEST_KERNEL = os.environ.get("EPOCHFS_GUEST_KERNEL")  # See scripts/run_on_kernel.sh.
 
 
 class BugReproduced(Exception):
     """The script ran its case, and the system misbehaved."""
 
 
+def get_local_state(state):
+    """Returns the state of a script on this kernel, or None if it does not run here."""
+    is_for_guest = state.startswith(("guest", "linux-"))
+    if GUEST_KERNEL is None:
+        return None if is_for_guest else state
+    return {"guest": "fixed", f"linux-{GUEST_KERNEL}": "open"}.get(state)
+
+
 def list_cases():
     cases = []
     for line in (DIRECTORY / "bugs.txt").read_text().splitlines():
-        number, state, *arguments = line.split()
-        # The scripts for other kernels run only in a guest.
-        if number != "#" and not state.startswith(("guest", "linux-")):
+        number, listed_state, *arguments = line.split()
+        if number != "#" and (state := get_local_state(listed_state)):
             assert state in ("fixed", "open", "race"), line
             xfail = pytest.mark.xfail(
                 raises=BugReproduced, strict=state == "open", reason=f"bug {number}"
             )
             marks = [] if state == "fixed" else [xfail]
+            if GUEST_KERNEL and "os.sync()" in (DIRECTORY / arguments[0]).read_text():
+                marks.append(pytest.mark.calls_sync)
             name = "".join([Path(arguments[0]).stem, *arguments[1:]])
             cases.append(pytest.param(arguments, marks=marks, id=f"bug{number:0>3}-{name}"))
     return cases
