@@ -14,6 +14,8 @@ def run_cluster(directory, **options):
 
     After a fault that the test has not followed with fsck, it runs fsck first.
     """
+    if "EPOCHFS_GUEST_KERNEL" in os.environ:  # More nodes do not start in time under emulation.
+        options = {"servers": 1, "edges": 1} | options
     cluster = Cluster(directory, **options)
     if cluster.mounts and not os.access("/dev/fuse", os.R_OK | os.W_OK):
         pytest.skip("mounts need read and write access to /dev/fuse")

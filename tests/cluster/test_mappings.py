@@ -169,6 +169,54 @@ def test_saving_or_moving_another_file_keeps_the_mapped_pages(shared_cluster, di
         assert shared_cluster.get_status(0)["kernel"]["request_counts"]["read"] == read_count
 
 
+def rename_into_directory(directory):
+    (directory / "empty").mkdir()
+    (directory / "empty").rename(directory / "target/empty")
+
+
+def seek_data_at_end(directory):
+    with open(directory / "file", "rb") as file, expect_errno(errno.ENXIO):
+        os.lseek(file.fileno(), MIB, os.SEEK_DATA)
+
+
+def sync_directory(directory):
+    descriptor = os.open(directory / "target", os.O_RDONLY)
+    os.fsync(descriptor)
+    os.close(descriptor)
+
+
+LOCAL_CALLS = {
+    "chmod": lambda directory: (directory / "file").chmod(0o600),
+    "chmod_directory": lambda directory: (directory / "target").chmod(0o700),
+    "flush": lambda directory: run_epochfs("flush", directory),
+    "fsync_directory": sync_directory,
+    "link": lambda directory: os.link(directory / "file", directory / "target/link"),
+    "lseek": seek_data_at_end,
+    "rename_directory": rename_into_directory,
+    "utime": lambda directory: os.utime(directory / "file"),
+}
+
+
+@pytest.mark.parametrize("call_name", LOCAL_CALLS)
+def test_local_write_back_keeps_the_mapped_pages(shared_cluster, directories, call_name):
+    def count_requests(name):
+        return shared_cluster.get_status(0)["kernel"]["request_counts"].get(name, 0)
+
+    path = directories[0] / "file"
+    path.write_bytes(bytes(MIB))
+    (directories[0] / "target").mkdir()
+    with map_file(path, mmap.MAP_SHARED | MAP_LOCKED) as mapping:
+        assert mapping[:] == bytes(MIB)
+        read_count, write_count = count_requests("read"), count_requests("write")
+        mapping[:3] = b"new"
+        LOCAL_CALLS[call_name](directories[0])
+        assert count_requests("write") == write_count + 1
+        os.listdir(directories[0])
+        assert path.stat().st_size == MIB
+        assert path.read_bytes() == mapping[:] == b"new".ljust(MIB, b"\0")
+        assert count_requests("read") == read_count
+
+
 # Starts before the file is mapped, because closing an inherited descriptor writes the pages back.
 REPLACE_DURING_PARTITION = """
 read line

@@ -267,8 +267,8 @@ def check_read_into_dropped_pages(cluster, source_directory, directories, read_d
                 lambda: read_data(source.fileno(), buffer_type.from_buffer(mapping, 2))
             )
             wait_for_request(reader_id)
-            with pytest.raises(OSError, match=os.strerror(errno.ENXIO)):
-                os.lseek(target.fileno(), len(mapping), os.SEEK_DATA)  # Drops the pages.
+            with open(directories[0] / "target", "a+b") as direct_target:
+                mmap.mmap(direct_target.fileno(), 0, mmap.MAP_PRIVATE).close()  # Drops the pages.
         read.result()
     assert (directories[1] / "target").read_bytes() == b".." + data
 

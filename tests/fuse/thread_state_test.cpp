@@ -72,6 +72,12 @@ TEST(ThreadState, OnlyATransferOutsideFuseAndThePageCacheIsUnrelated) {
   EXPECT_FALSE(is_unrelated_call_stack(""));
 }
 
+TEST(ThreadState, APollingThreadOutsideFuseIsUnrelated) {
+  const std::string frames = "[<0>] io_sq_thread+0x3a1/0x6d0\n[<0>] ret_from_fork+0x31/0x50\n";
+  EXPECT_TRUE(is_unrelated_call_stack(frames));
+  EXPECT_FALSE(is_unrelated_call_stack("[<0>] fuse_do_getattr+0xf8/0x2d0 [fuse]\n" + frames));
+}
+
 TEST(ThreadState, OnlyAnOutermostInterruptShowsUserMode) {
   const std::string interrupt_frames =
       "[<0>] irqentry_exit+0x159/0x610\n[<0>] asm_sysvec_apic_timer_interrupt+0x16/0x20\n";

@@ -12,6 +12,7 @@
 #include "client/client_fixture.h"
 #include "kernel_model/linux/file_calls.h"
 #include "kernel_model/linux/page_cache.h"
+#include "kernel_model/linux/path_calls.h"
 #include "kernel_model/simulated_mount.h"
 #include "model/session_timing.h"
 
@@ -170,6 +171,30 @@ TEST_P(BackgroundQueue, ARecallEndsWhileAnotherFileKeepsTheQueueFilled) {
   is_stopped = true;
   EXPECT_TRUE(join_threads());
   EXPECT_TRUE(machine_.lost_stores.empty());
+}
+
+// See bug 3011.
+TEST_P(BackgroundQueue, LocalCallsFollowTheStoresAndDropNoPage) {
+  const Inode& inode = mapped_.get_inode();
+  const auto check_call = [&](const Task& call) {
+    run_thread([&] {
+      store_to_pages(mapped_, kPageCount);
+      const PagePointer page = inode.pages.at(0);
+      call();
+      EXPECT_TRUE(inode.write_backs.empty());
+      EXPECT_FALSE(page->is_dirty);
+      const auto get_time = [&] { return stat_path(machine_, "d/mapped").value().st_mtim.tv_nsec; };
+      const auto previous_time_ns = get_time();
+      store_to_pages(mapped_, 1);
+      ASSERT_OK(sync_file(mapped_));
+      EXPECT_NE(get_time(), previous_time_ns);
+      EXPECT_EQ(read_file(mapped_, 0, 1).value(), "b");
+      EXPECT_FALSE(page->is_removed);
+    });
+  };
+  check_call([&] { ASSERT_OK(change_mode(machine_, "d", 0755)); });
+  check_call([&] { ASSERT_OK(change_mode(machine_, "d/mapped", 0644)); });
+  check_call([&] { ASSERT_OK(link_file(machine_, "d/mapped", "d/link")); });
 }
 
 void BackgroundQueue::expect_progress_after_long_cut(uint64_t step_page_count) {

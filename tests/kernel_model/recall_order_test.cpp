@@ -25,6 +25,7 @@ class BlockedKernel final : public Kernel {
     inode_jobs.push_back(std::move(on_done));
   }
   void invalidate_pages(InodeId, std::vector<ByteRange>, bool, std::vector<pid_t>, Task) override {}
+  void write_back_pages(InodeId, std::function<void(bool)>) override {}
   void read_cached_data(InodeId, ByteRange, std::vector<pid_t>, DataCallback) override {}
   void expire_names(InodeId, std::vector<std::string>, Task) override {}
   void drop_names(uint64_t, std::vector<std::string>, Task) override {}
@@ -42,6 +43,7 @@ class BlockedKernel final : public Kernel {
   [[nodiscard]] std::set<std::string> list_mount_point_names() const override { return {}; }
   [[nodiscard]] bool has_direct_mappings() const override { return false; }
   [[nodiscard]] bool is_own_thread(pid_t) const override { return false; }
+  [[nodiscard]] bool is_opening_file(pid_t) const override { return false; }
   [[nodiscard]] bool is_checking_permission(pid_t) const override { return false; }
   [[nodiscard]] SystemCall read_system_call(pid_t) const override { return {}; }
 

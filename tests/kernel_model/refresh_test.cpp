@@ -35,6 +35,7 @@ class RecordingKernel final : public Kernel {
                         Task on_done) override {
     page_jobs.push_back(std::move(on_done));
   }
+  void write_back_pages(InodeId, std::function<void(bool)>) override {}
   void read_cached_data(InodeId /*inode_id*/, ByteRange /*range*/,
                         std::vector<pid_t> /*thread_ids*/, DataCallback /*on_done*/) override {}
   void expire_names(InodeId, std::vector<std::string>, Task) override {}
@@ -52,6 +53,7 @@ class RecordingKernel final : public Kernel {
   [[nodiscard]] bool is_own_thread(pid_t thread_id) const override {
     return thread_id == kDaemonThreadId;
   }
+  [[nodiscard]] bool is_opening_file(pid_t) const override { return false; }
   [[nodiscard]] bool is_checking_permission(pid_t) const override { return false; }
   [[nodiscard]] SystemCall read_system_call(pid_t thread_id) const override {
     inspected_thread_ids.push_back(thread_id);

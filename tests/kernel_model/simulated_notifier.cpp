@@ -76,6 +76,25 @@ void SimulatedNotifier::invalidate_pages(InodeId inode_id, std::vector<ByteRange
   });
 }
 
+// The OPEN and RELEASE of the descriptor change no state, and are omitted.
+void SimulatedNotifier::write_back_pages(InodeId inode_id, std::function<void(bool)> on_done) {
+  start_job(fmt::format("write_back_pages({:x})", inode_id), [=, this]() -> Task {
+    const pid_t thread_id = machine_.scheduler.get_current_thread().id;
+    opening_thread_ids_.insert(thread_id);
+    std::ignore = check_access(machine_, "", R_OK);
+    enter_kernel();
+    const InodePointer inode = find_inode(machine_, inode_id);
+    const bool is_open = inode && check_permission(*inode, R_OK);
+    opening_thread_ids_.erase(thread_id);
+    if (is_open) {
+      enter_kernel();
+      kernel_model::write_back_pages(*inode, kAllPageIndexes);
+      std::ignore = take_write_back_error(*inode);
+    }
+    return std::bind_front(on_done, is_open);
+  });
+}
+
 void SimulatedNotifier::read_cached_data(InodeId inode_id, ByteRange range,
                                          std::vector<pid_t> thread_ids, DataCallback on_done) {
   start_job(fmt::format("read_cached_data({:x})", inode_id), [=, this]() -> Task {
@@ -252,6 +271,10 @@ bool SimulatedNotifier::has_direct_mappings() const {
 bool SimulatedNotifier::is_own_thread(pid_t thread_id) const {
   const Thread* thread = find_thread(thread_id);
   return thread != nullptr && thread->is_daemon;
+}
+
+bool SimulatedNotifier::is_opening_file(pid_t thread_id) const {
+  return opening_thread_ids_.contains(thread_id);
 }
 
 bool SimulatedNotifier::is_checking_permission(pid_t thread_id) const {

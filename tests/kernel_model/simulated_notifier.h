@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,7 @@ class SimulatedNotifier final : public fuse::Kernel {
                          InodeListCallback on_done) override;
   void invalidate_pages(InodeId inode_id, std::vector<ByteRange> ranges, bool may_be_dirty,
                         std::vector<pid_t> thread_ids, Task on_done) override;
+  void write_back_pages(InodeId inode_id, std::function<void(bool)> on_done) override;
   void read_cached_data(InodeId inode_id, ByteRange range, std::vector<pid_t> thread_ids,
                         DataCallback on_done) override;
   void expire_names(InodeId parent_id, std::vector<std::string> names, Task on_done) override;
@@ -44,6 +46,7 @@ class SimulatedNotifier final : public fuse::Kernel {
   [[nodiscard]] std::set<std::string> list_mount_point_names() const override { return {}; }
   [[nodiscard]] bool has_direct_mappings() const override;
   [[nodiscard]] bool is_own_thread(pid_t thread_id) const override;
+  [[nodiscard]] bool is_opening_file(pid_t thread_id) const override;
   [[nodiscard]] bool is_checking_permission(pid_t thread_id) const override;
   [[nodiscard]] fuse::SystemCall read_system_call(pid_t thread_id) const override;
 
@@ -61,6 +64,7 @@ class SimulatedNotifier final : public fuse::Kernel {
   Machine& machine_;
   SimulatedProcess* process_ = nullptr;
   uint64_t job_count_ = 0;
+  std::set<pid_t> opening_thread_ids_;
   std::list<DentryPointer> open_dentries_;  // Null if the lookup has failed.
 };
 

@@ -79,6 +79,8 @@ class AttributeCoherence : CoherenceContext {
   Result<void> confirm_link_count(Request& removal, const client::InodeView& view);
   void record_attributes(KernelInode& inode, const client::InodeView& view);
   void compare_attributes(client::Operation& operation, InodeId inode_id);
+  // Whether the kernel must not store the modification time of `view`, because it would drop pages.
+  [[nodiscard]] bool must_withhold_time(const Request& request, const client::InodeView& view);
   [[nodiscard]] Duration choose_attribute_timeout(const Request& request,
                                                   const client::InodeView& view,
                                                   Duration lease_timeout);

@@ -323,7 +323,7 @@ NamesByDirectory InodeTable::release_names(const KeyRange& range) {
   NamesByDirectory uncached_names;
   names_.update_names(range, [&](InodeId parent_id, std::string_view name, auto& cached) {
     if (!cached->is_valid) {
-      release_if_idle(parent_id, name, *cached);
+      release_if_idle(parent_id, name, *cached, /*may_drop_name=*/false);
     }
     if (std::exchange(cached->has_uncached_reply, false)) {
       uncached_names[parent_id].emplace_back(name);
@@ -332,11 +332,11 @@ NamesByDirectory InodeTable::release_names(const KeyRange& range) {
   return uncached_names;
 }
 
-void InodeTable::release_file(InodeId inode_id) {
+void InodeTable::release_file(InodeId inode_id, bool is_removed) {
   update_names_of_inode(inode_id,
-                        [this](InodeId parent_id, std::string_view name, const auto& cached) {
+                        [&](InodeId parent_id, std::string_view name, const auto& cached) {
                           if (!cached->is_valid) {
-                            release_if_idle(parent_id, name, *cached);
+                            release_if_idle(parent_id, name, *cached, is_removed);
                           }
                         });
 }
@@ -370,8 +370,8 @@ void InodeTable::update_names_of_inode(InodeId inode_id, NameTable::Updater upda
   }
 }
 
-void InodeTable::release_if_idle(InodeId parent_id, std::string_view name,
-                                 const CachedName& cached) {
+void InodeTable::release_if_idle(InodeId parent_id, std::string_view name, const CachedName& cached,
+                                 bool may_drop_name) {
   KernelInode* child = find_inode(cached.child_id);
   if (child == nullptr || child->is_directory) {
     return;
@@ -379,7 +379,7 @@ void InodeTable::release_if_idle(InodeId parent_id, std::string_view name,
   child->has_recalled_name =
       child->open_count != 0 && (child->has_recalled_name || !cached.is_valid);
   if (child->open_count == 0) {
-    unused_inodes_.push_back({cached.child_id, parent_id, std::string(name)});
+    unused_inodes_.push_back({cached.child_id, may_drop_name ? parent_id : 0, std::string(name)});
   }
 }
 
@@ -391,7 +391,7 @@ void InodeTable::sweep_names() {
       cached.reset();
       --name_count;
     } else if (!is_absent && name_count > max_name_count_) {
-      release_if_idle(parent_id, name, *cached);
+      release_if_idle(parent_id, name, *cached, /*may_drop_name=*/true);
     } else if (is_absent && name_count > max_name_count_ / 2 &&
                !std::exchange(cached->is_being_evicted, true)) {
       evicted_names_[parent_id].emplace_back(name);

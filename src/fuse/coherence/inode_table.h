@@ -156,7 +156,7 @@ class InodeTable {
   // Returns the names in `range` that have been recorded without a timeout since the last call.
   NamesByDirectory release_names(const KeyRange& range);
   // Marks the file as unused if it is idle and has an expired name.
-  void release_file(InodeId inode_id);
+  void release_file(InodeId inode_id, bool is_removed = false);
   [[nodiscard]] std::vector<UnusedInode> take_unused_inodes();
   // Returns absent names that should be expired, after which `confirm_eviction` forgets them.
   [[nodiscard]] NamesByDirectory take_evicted_names();
@@ -184,7 +184,8 @@ class InodeTable {
 
   // Calls `updater` for the names of the inode whose directories the kernel knows.
   void update_names_of_inode(InodeId inode_id, NameTable::Updater updater);
-  void release_if_idle(InodeId parent_id, std::string_view name, const CachedName& cached);
+  void release_if_idle(InodeId parent_id, std::string_view name, const CachedName& cached,
+                       bool may_drop_name);
   void sweep_names();
   void sweep_directories();
 

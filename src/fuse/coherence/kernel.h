@@ -31,10 +31,11 @@ struct KernelAttributes {
   friend bool operator==(const KernelAttributes&, const KernelAttributes&) = default;
 };
 
-// An inode that the kernel should forget, and for a file one of its dentries.
+// An inode that the kernel should forget. Before Linux 6.18 that needs the name of a dentry, whose
+// drop makes /proc show the file as deleted.
 struct UnusedInode {
   InodeId inode_id = 0;
-  InodeId parent_id = 0;  // 0 for a directory.
+  InodeId parent_id = 0;  // 0 unless it is a file that is removed or beyond the memory limit.
   std::string name;
 };
 
@@ -110,6 +111,10 @@ class Kernel {
   virtual void invalidate_pages(InodeId inode_id, std::vector<ByteRange> ranges, bool may_be_dirty,
                                 std::vector<pid_t> thread_ids, Task on_done) = 0;
 
+  // Starts the write-back of all dirty pages, and drops none. That opens the file, whose requests
+  // must not wait. `on_done` receives false if the file cannot be opened or reports an error.
+  virtual void write_back_pages(InodeId inode_id, std::function<void(bool)> on_done) = 0;
+
   // Reads the page cache up to the kernel's size or the first missing page. Takes no page lock.
   virtual void read_cached_data(InodeId inode_id, ByteRange range, std::vector<pid_t> thread_ids,
                                 DataCallback on_done) = 0;
@@ -157,6 +162,8 @@ class Kernel {
   [[nodiscard]] virtual bool has_direct_mappings() const = 0;
   // Whether the requests of this thread come from one of these effects.
   [[nodiscard]] virtual bool is_own_thread(pid_t thread_id) const = 0;
+  // Whether the thread is in the open of write_back_pages.
+  [[nodiscard]] virtual bool is_opening_file(pid_t thread_id) const = 0;
   // Whether the GETATTR of the thread provably serves only a permission check.
   [[nodiscard]] virtual bool is_checking_permission(pid_t thread_id) const = 0;
   [[nodiscard]] virtual SystemCall read_system_call(pid_t thread_id) const = 0;

@@ -102,6 +102,24 @@ Result<std::optional<EntryReply>> NameCoherence::keep_mounts(Request& request,
   return EntryReply{.child = *view};
 }
 
+// Linux 6.1 and 6.12 also detach the mounts after each error except ENOMEM and EINTR. A program
+// would repeat its call for ever after EINTR.
+tl::unexpected<Error> NameCoherence::fail_lookup(Request& request, InodeId parent_id,
+                                                 std::string_view name, const Error& error) {
+  if (error.code == std::errc::no_such_file_or_directory || error.code == std::errc{ESTALE} ||
+      error.code == std::errc::interrupted ||
+      inodes_.find_inode(start_revalidation(request, parent_id, name)) == nullptr) {
+    return tl::unexpected(error);
+  }
+  const std::optional<bool> has_mounts = request.revalidation.value().has_mounts;
+  if (!has_mounts) {
+    return find_mounts(request, name);
+  }
+  return *has_mounts ? make_error(std::errc::not_enough_memory,
+                                  "name={:?} has mounts beneath it: {}", name, error.message)
+                     : tl::unexpected(error);
+}
+
 // A mount table has no inode numbers, so names are compared.
 tl::unexpected<Error> NameCoherence::find_mounts(Request& request, std::string_view name) {
   const auto names = std::make_shared<std::set<std::string>>();

@@ -23,6 +23,7 @@ struct EntryReply {
   std::optional<client::InodeView> child;  // Absent if the name is.
   Duration entry_timeout{};
   Duration attribute_timeout{};
+  std::optional<int64_t> kernel_time_ns;  // Replaces the modification time of `child`.
 };
 
 // Makes the kernel's dentries follow the leases: entry replies, fences, placeholders and restarts.
@@ -92,6 +93,11 @@ class NameCoherence : CoherenceContext {
   }
   void forget_placeholder(InodeId placeholder_id);
   void forget_substitution(InodeId inode_id) { substituted_ids_.erase(inode_id); }
+
+  // mount_points.cpp
+  // Returns the error for a LOOKUP that has failed with `error`, which keeps the mounts beneath it.
+  tl::unexpected<Error> fail_lookup(Request& request, InodeId parent_id, std::string_view name,
+                                    const Error& error);
 
  private:
   // The fences of one directory.

@@ -156,7 +156,12 @@ EntryReply NameCoherence::make_entry(const Request& request, InodeId parent_id,
       // Further such lookups must not keep an open waiting.
       is_cached = replies_.record_revalidation(child->inode_id);
     }
-    reply.attribute_timeout = attributes_.choose_attribute_timeout(request, *child, lease_timeout);
+    if (attributes_.must_withhold_time(request, *child)) {
+      reply.kernel_time_ns = inode.reported_time_ns;
+    } else {
+      reply.attribute_timeout =
+          attributes_.choose_attribute_timeout(request, *child, lease_timeout);
+    }
   }
   if (request.kind != RequestKind::kListing) {
     replies_.record_reply(request, parent_id, child ? child->inode_id : 0, has_changed);
@@ -348,7 +353,7 @@ void NameCoherence::release_orphan(InodeId inode_id) {
     return;
   }
   if (!inode->is_directory) {
-    inodes_.release_file(inode_id);
+    inodes_.release_file(inode_id, /*is_removed=*/true);
     post_task([this] { evict_unused_entries(); });
   } else if (++inode->orphan_report_count == 1) {
     kernel_.release_inodes({{.inode_id = inode_id}});

@@ -80,11 +80,21 @@ void PageCoherence::run_for_next_file(const std::shared_ptr<std::vector<InodeId>
   });
 }
 
+// A drop would lose the data of a direct read that has pinned the page.
 void PageCoherence::start_write_back(InodeId file_id, const Task& on_started) {
-  if (may_have_pages(file_id)) {
+  if (!may_have_pages(file_id)) {
+    on_started();
+  } else if (!has_reservation(file_id)) {
     drop_pages(file_id, kAllPages, on_started);
   } else {
-    on_started();
+    kernel_.write_back_pages(file_id, [=, this](bool is_started) {
+      if (is_started) {
+        on_started();
+      } else {
+        PROBE("fuse.write_back_drops_pages");
+        drop_pages(file_id, kAllPages, on_started);
+      }
+    });
   }
 }
 

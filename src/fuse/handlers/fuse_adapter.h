@@ -62,6 +62,7 @@ class FuseAdapter {
   [[nodiscard]] Runtime& get_runtime() { return runtime_; }
   [[nodiscard]] SaveReplier& get_save_replier() { return save_replier_; }
   [[nodiscard]] const FuseChannel& get_channel() const { return channel_; }
+  [[nodiscard]] const Kernel& get_kernel() const { return kernel_; }
   [[nodiscard]] client::Client& get_client() { return *client_; }
   [[nodiscard]] Coherence& get_coherence() { return coherence_; }
   [[nodiscard]] WriteBackQueue& get_write_back_queue() { return *write_back_queue_; }

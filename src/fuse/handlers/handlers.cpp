@@ -184,6 +184,9 @@ fuse_entry_param prepare_entry_reply(const FuseRequest& request, const EntryRepl
     entry.ino = get_adapter(request.handle).get_channel().get_node_id(reply.child->inode_id);
     entry.attr = client::make_stat(*reply.child);
   }
+  if (reply.kernel_time_ns) {
+    entry.attr.st_mtim = client::make_timespec(*reply.kernel_time_ns);
+  }
   if (S_ISDIR(entry.attr.st_mode)) {
     get_adapter(request.handle).register_with_watchdog(entry.ino, PageExpiry::Pass::kDirectories);
   }

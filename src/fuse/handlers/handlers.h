@@ -61,9 +61,6 @@ void disable_open_requests(fuse_lowlevel_ops& operations);
 void clear_set_id_bits(const Caller& caller, const proto::Access& access,
                        client::AttributeChanges& changes);
 
-// Replies to `handle` once all mapped pages and earlier mutations are saved.
-void save_all_files(FuseAdapter& adapter, fuse_req_t handle);
-
 // The result must be sent to the kernel.
 [[nodiscard]] fuse_entry_param prepare_entry_reply(const FuseRequest& request,
                                                    const EntryReply& reply);

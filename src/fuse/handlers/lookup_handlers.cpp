@@ -210,6 +210,30 @@ Result<void> reply_to_temporary_name(const FuseRequest& request, InodeId inode_i
   return {};
 }
 
+Result<void> look_up_name(FuseRequest& request, client::Operation& operation, InodeId parent_id,
+                          const std::string& name) {
+  Coherence& coherence = get_adapter(request.handle).get_coherence();
+  if (const std::optional<InodeId> inode_id =
+          coherence.get_watches().look_up_temporary_name(request, name)) {
+    return reply_to_temporary_name(request, *inode_id);
+  }
+  RETURN_IF_ERROR(recheck_access(request, operation,
+                                 coherence.get_names().resolve_placeholder(parent_id), X_OK));
+  RETURN_IF_ERROR(recheck_lookup_path(request, operation, parent_id, name));
+  const bool is_unchecked = has_unchecked_path(request, parent_id);
+  const InodeId old_child_id =
+      is_unchecked ? coherence.get_inodes().get_dentry_child(parent_id, name) : 0;
+  ASSIGN_OR_RETURN(EntryReply reply,
+                   coherence.get_names().look_up_entry(request, operation, parent_id, name));
+  if (is_unchecked) {
+    reply.attribute_timeout = Duration::zero();  // The next GETATTR checks the path.
+  }
+  record_lookup_step(request, parent_id, name, old_child_id, reply.child);
+  const fuse_entry_param entry = prepare_entry_reply(request, reply);
+  fuse_reply_entry(request.handle, &entry);
+  return {};
+}
+
 void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   if (const std::string_view text = name; text == "." || text == "..") {
     get_adapter(handle).run_request(handle,
@@ -218,28 +242,20 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   }
   get_adapter(handle).run_request(
       handle,
-      [parent_id, name = std::string(name)](FuseRequest& request,
-                                            client::Operation& operation) -> Result<void> {
-        Coherence& coherence = get_adapter(request.handle).get_coherence();
-        if (const std::optional<InodeId> inode_id =
-                coherence.get_watches().look_up_temporary_name(request, name)) {
-          return reply_to_temporary_name(request, *inode_id);
+      [parent_id, name = std::string(name), failure = std::optional<Error>()](
+          FuseRequest& request, client::Operation& operation) mutable -> Result<void> {
+        if (!failure) {
+          Result<void> result = look_up_name(request, operation, parent_id, name);
+          if (result || result.error().code == client::kWouldBlock ||
+              result.error().code == kPostponed) {
+            return result;
+          }
+          failure = std::move(result.error());
         }
-        RETURN_IF_ERROR(recheck_access(request, operation,
-                                       coherence.get_names().resolve_placeholder(parent_id), X_OK));
-        RETURN_IF_ERROR(recheck_lookup_path(request, operation, parent_id, name));
-        const bool is_unchecked = has_unchecked_path(request, parent_id);
-        const InodeId old_child_id =
-            is_unchecked ? coherence.get_inodes().get_dentry_child(parent_id, name) : 0;
-        ASSIGN_OR_RETURN(EntryReply reply,
-                         coherence.get_names().look_up_entry(request, operation, parent_id, name));
-        if (is_unchecked) {
-          reply.attribute_timeout = Duration::zero();  // The next GETATTR checks the path.
-        }
-        record_lookup_step(request, parent_id, name, old_child_id, reply.child);
-        const fuse_entry_param entry = prepare_entry_reply(request, reply);
-        fuse_reply_entry(request.handle, &entry);
-        return {};
+        return get_adapter(request.handle)
+            .get_coherence()
+            .get_names()
+            .fail_lookup(request, parent_id, name, *failure);
       });
 }
 

@@ -102,6 +102,20 @@ void KernelNotifier::invalidate_pages(InodeId inode_id, std::vector<ByteRange> r
   });
 }
 
+// With O_NONBLOCK, the open fails instead of waiting for the holder of an F_SETLEASE. Without all
+// three flags, the kernel may skip pages. The first call can fail for an earlier error.
+void KernelNotifier::write_back_pages(InodeId inode_id, std::function<void(bool)> on_done) {
+  submit_job([this, inode_id, on_done = std::move(on_done)]() -> Task {
+    const FileDescriptor file = channel_.get_locator().open_file(
+        inode_id, channel_.get_node_id(inode_id), O_RDONLY | O_NONBLOCK);
+    const auto write_pages = [&] {
+      return sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) == 0;
+    };
+    const bool is_written = write_pages();
+    return std::bind_front(on_done, is_written || write_pages());
+  });
+}
+
 void KernelNotifier::read_cached_data(InodeId inode_id, ByteRange range,
                                       std::vector<pid_t> thread_ids, DataCallback on_done) {
   submit_job([=, this, thread_ids = std::move(thread_ids), on_done = std::move(on_done)]() -> Task {
@@ -155,7 +169,8 @@ void KernelNotifier::release_inodes(std::vector<UnusedInode> inodes) {
   submit_job([this, inodes = std::move(inodes)]() -> Task {
     std::vector<InodeId> inode_ids(inodes.size());
     std::ranges::transform(inodes, inode_ids.begin(), &UnusedInode::inode_id);
-    if (!send_prune_notification(get_device(), inode_ids)) {
+    if (!send_prune_notification(get_device(), inode_ids) &&
+        std::ranges::any_of(inodes, &UnusedInode::parent_id)) {
       const std::set<std::string> mount_point_names = system::list_mount_point_names();
       for (const UnusedInode& inode : inodes) {
         if (inode.parent_id != 0 && !mount_point_names.contains(inode.name)) {
@@ -266,6 +281,10 @@ std::set<std::string> KernelNotifier::list_mount_point_names() const {
 
 bool KernelNotifier::is_own_thread(pid_t thread_id) const {
   return thread_id != 0 && tgkill(getpid(), thread_id, 0) == 0;
+}
+
+bool KernelNotifier::is_opening_file(pid_t thread_id) const {
+  return channel_.get_locator().is_opening_file(thread_id);
 }
 
 bool KernelNotifier::is_checking_permission(pid_t thread_id) const {

@@ -32,6 +32,7 @@ class KernelNotifier final : public Kernel {
                          InodeListCallback on_done) override;
   void invalidate_pages(InodeId inode_id, std::vector<ByteRange> ranges, bool may_be_dirty,
                         std::vector<pid_t> thread_ids, Task on_done) override;
+  void write_back_pages(InodeId inode_id, std::function<void(bool)> on_done) override;
   void read_cached_data(InodeId inode_id, ByteRange range, std::vector<pid_t> thread_ids,
                         DataCallback on_done) override;
   void expire_names(InodeId parent_id, std::vector<std::string> names, Task on_done) override;
@@ -48,6 +49,7 @@ class KernelNotifier final : public Kernel {
   [[nodiscard]] std::set<std::string> list_mount_point_names() const override;
   [[nodiscard]] bool has_direct_mappings() const override { return channel_.has_direct_mappings(); }
   [[nodiscard]] bool is_own_thread(pid_t thread_id) const override;
+  [[nodiscard]] bool is_opening_file(pid_t thread_id) const override;
   [[nodiscard]] bool is_checking_permission(pid_t thread_id) const override;
   [[nodiscard]] SystemCall read_system_call(pid_t thread_id) const override;
 

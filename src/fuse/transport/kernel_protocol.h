@@ -22,6 +22,9 @@ namespace epochfs::fuse {
 // Holds the largest WRITE that libfuse negotiates.
 inline constexpr size_t kRequestBufferBytes = kMiB + 4 * kKiB;
 
+// The handle of the daemon's own OPEN, and of an FSYNCDIR that stands for a SYNCFS or DESTROY.
+inline constexpr uint64_t kDaemonFileHandle = UINT64_MAX;
+
 // Added to the flags of a SETXATTR unless the kernel asks to clear the set-group-ID bit.
 inline constexpr int kKeepSetGroupIdFlag = 1 << 30;
 
@@ -39,6 +42,8 @@ void negotiate_capabilities(void* context, fuse_conn_info* connection);
 
 // Whether `request` is an INIT that offers shared mappings of direct handles, which are accepted.
 [[nodiscard]] bool offers_direct_mappings(const char* request);
+// Whether that INIT shows that the kernel can expire a name without dropping its dentry.
+[[nodiscard]] bool offers_name_expiry(const char* request);
 // Whether that INIT offers FUSE over io_uring.
 [[nodiscard]] bool offers_ring(const char* request);
 // Adds the flags that libfuse does not know to its reply.

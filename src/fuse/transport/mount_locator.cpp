@@ -93,28 +93,41 @@ FileDescriptor MountLocator::open_root() const {
 }
 
 FileDescriptor MountLocator::open_file(InodeId inode_id, uint64_t node_id, int flags) const {
-  const FileDescriptor path = open_inode(inode_id, node_id, /*thread_id=*/0);
-  return path.is_valid() ? FileDescriptor(open(fmt::format("/proc/self/fd/{}", path.get()).c_str(),
-                                               flags | O_CLOEXEC))
-                         : FileDescriptor();
+  return file_openers_->run_open([&] {
+    const FileDescriptor path = open_inode(inode_id, node_id, /*thread_id=*/0);
+    return FileDescriptor(
+        open(fmt::format("/proc/self/fd/{}", path.get()).c_str(), flags | O_CLOEXEC));
+  });
 }
 
 bool MountLocator::is_opening_mount(pid_t thread_id) const {
-  OpeningThreads& threads = *opening_threads_;
-  const MutexLock lock(threads.mutex);
-  return threads.thread_ids.contains(thread_id);
+  return mount_openers_->contains_thread(thread_id);
+}
+
+bool MountLocator::is_opening_file(pid_t thread_id) const {
+  return file_openers_->contains_thread(thread_id);
+}
+
+bool MountLocator::OpeningThreads::contains_thread(pid_t thread_id) {
+  const MutexLock lock(mutex_);
+  return thread_ids_.contains(thread_id);
+}
+
+FileDescriptor MountLocator::OpeningThreads::run_open(
+    absl::FunctionRef<FileDescriptor()> open_file) {
+  {
+    const MutexLock lock(mutex_);
+    thread_ids_.insert(gettid());
+  }
+  FileDescriptor result = open_file();
+  const MutexLock lock(mutex_);
+  thread_ids_.erase(gettid());
+  return result;
 }
 
 FileDescriptor MountLocator::open_mount(const FileDescriptor& directory) const {
-  OpeningThreads& threads = *opening_threads_;
-  {
-    const MutexLock lock(threads.mutex);
-    threads.thread_ids.insert(gettid());
-  }
-  FileDescriptor result(openat(directory.get(), ".", O_RDONLY | O_CLOEXEC));
-  const MutexLock lock(threads.mutex);
-  threads.thread_ids.erase(gettid());
-  return result;
+  return mount_openers_->run_open(
+      [&] { return FileDescriptor(openat(directory.get(), ".", O_RDONLY | O_CLOEXEC)); });
 }
 
 FileDescriptor MountLocator::open_inode(InodeId inode_id, uint64_t node_id, pid_t thread_id) const {

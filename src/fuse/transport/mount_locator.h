@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <sys/stat.h>
 #include <sys/types.h>
 
@@ -33,16 +34,25 @@ class MountLocator {
   [[nodiscard]] FileDescriptor open_file(InodeId inode_id, uint64_t node_id, int flags) const;
   // Whether the thread is opening a directory as the base of a file handle. Does not block.
   [[nodiscard]] bool is_opening_mount(pid_t thread_id) const;
+  // Whether the thread is in open_file. Does not block.
+  [[nodiscard]] bool is_opening_file(pid_t thread_id) const;
 
  private:
-  struct OpeningThreads {
-    Mutex mutex;
-    std::set<pid_t> thread_ids ABSL_GUARDED_BY(mutex);
+  class OpeningThreads {
+   public:
+    [[nodiscard]] bool contains_thread(pid_t thread_id);
+    // Contains the calling thread during that call.
+    [[nodiscard]] FileDescriptor run_open(absl::FunctionRef<FileDescriptor()> open_file);
+
+   private:
+    Mutex mutex_;
+    std::set<pid_t> thread_ids_ ABSL_GUARDED_BY(mutex_);
   };
 
   [[nodiscard]] FileDescriptor open_mount(const FileDescriptor& directory) const;
 
-  std::unique_ptr<OpeningThreads> opening_threads_ = std::make_unique<OpeningThreads>();
+  std::unique_ptr<OpeningThreads> mount_openers_ = std::make_unique<OpeningThreads>();
+  std::unique_ptr<OpeningThreads> file_openers_ = std::make_unique<OpeningThreads>();
   std::string mount_path_;
   InodeId root_id_ = 0;
   dev_t device_number_ = 0;

@@ -13,7 +13,8 @@
 namespace epochfs::fuse {
 namespace {
 
-// These calls use a descriptor or memory, and change no dentry, attribute or ACL themselves.
+// These calls use a descriptor or memory, and change no dentry, attribute or ACL themselves. The
+// polling thread of io_uring passes each request that needs a lookup to a worker.
 constexpr auto kPathFreeFrames = std::to_array<std::string_view>({"] vfs_read+",
                                                                   "] vfs_readv+",
                                                                   "] vfs_write+",
@@ -25,6 +26,7 @@ constexpr auto kPathFreeFrames = std::to_array<std::string_view>({"] vfs_read+",
                                                                   "] __sys_send",
                                                                   "] __sys_recv",
                                                                   "] kvm_vcpu_ioctl+",
+                                                                  "] io_sq_thread+",
                                                                   "fallocate",
                                                                   "ftruncate",
                                                                   "fsync",

@@ -22,7 +22,7 @@ ENTRY_COUNT = 256
 def store_and_seek(descriptor, mapping):
     while True:
         mapping[0] = 1
-        get_outcome(os.lseek, descriptor, len(mapping), os.SEEK_DATA)  # Drops the pages.
+        get_outcome(os.lseek, descriptor, len(mapping), os.SEEK_DATA)  # Writes the page back.
 
 
 def run_case():

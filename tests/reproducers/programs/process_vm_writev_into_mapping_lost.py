@@ -2,6 +2,7 @@
 
 Trigger: one mount and no fault. Another process calls lseek(SEEK_DATA) on the file, as cp does.
 With --sparse, it seeks from a hole at the end of the file.
+With --remote, it seeks on another mount, which recalls the file.
 Expected: the file has the stored data.
 Control: the data is stored with memcpy.
 """
@@ -18,6 +19,7 @@ from support.runner import IS_CONTROL, run_reproducer
 
 FILE_BYTES = MIB
 ROUND_COUNT = 20
+IS_REMOTE = "--remote" in sys.argv
 SEEK_OFFSET = FILE_BYTES if "--sparse" in sys.argv else 0
 
 
@@ -39,11 +41,11 @@ def store_data(mapping, data):
 
 
 def run_case():
-    with start_cluster("--servers=1", "--mounts=1", "--rtt=2ms") as cluster:
+    with start_cluster("--servers=1", f"--mounts={1 + IS_REMOTE}", "--rtt=2ms") as cluster:
         path = cluster.get_path(0, "file")
         write_file(path, b"." * FILE_BYTES)
         os.truncate(path, FILE_BYTES + SEEK_OFFSET)
-        cluster.start_caller(seek_repeatedly, path)
+        cluster.start_caller(seek_repeatedly, cluster.get_path(int(IS_REMOTE), "file"))
         descriptor = os.open(path, os.O_RDWR)
         mapping = mmap.mmap(descriptor, FILE_BYTES)
         lost_bytes = 0

@@ -11,7 +11,8 @@ SYS_IO_URING_SETUP, SYS_IO_URING_ENTER, SYS_IO_URING_REGISTER = 425, 426, 427
 IORING_OP_NOP, IORING_OP_READ, IORING_OP_WRITE = 0, 22, 23
 IORING_OFF_SQES = 0x10000000
 IORING_REGISTER_FILES = 2
-IORING_ENTER_GETEVENTS = 1
+IORING_SETUP_SQPOLL = 2
+IORING_ENTER_GETEVENTS, IORING_ENTER_SQ_WAKEUP = 1, 2
 IOSQE_FIXED_FILE = 1
 ENTRY_BYTES = 64
 
@@ -27,8 +28,8 @@ def get_address(buffer):
 
 
 class Ring:
-    def __init__(self, entry_count):
-        parameters = bytearray(120)
+    def __init__(self, entry_count, setup_flags=0):
+        parameters = bytearray(struct.pack("8xI108x", setup_flags))
         self.descriptor = call_kernel(SYS_IO_URING_SETUP, entry_count, get_address(parameters))
         fields = struct.unpack("30I", parameters)
         self.entry_count, self.completion_count = fields[:2]
@@ -51,7 +52,7 @@ class Ring:
         struct.pack_into("BBHiqQII32x", self.entries, index * ENTRY_BYTES, *fields, write_flags)
         self.words[self.array_index + index] = index
         self.words[self.tail_index] += 1
-        call_kernel(SYS_IO_URING_ENTER, self.descriptor, 1, 0, 0, 0, 0)
+        call_kernel(SYS_IO_URING_ENTER, self.descriptor, 1, 0, IORING_ENTER_SQ_WAKEUP, 0, 0)
 
     def wait_for_result(self):
         call_kernel(SYS_IO_URING_ENTER, self.descriptor, 0, 1, IORING_ENTER_GETEVENTS, 0, 0)
