@@ -18,4 +18,4 @@ The file `RETRIED` names the table, and the next process repeats the compaction.
 
 ## Tests
 
-`tests/reproducers/core/transient_compaction_error_blocks_all_replicas.py`, `StoreDamage.CompactionWhoseReadErrorHasEndedIsRepeatedOnce`
+`StoreDamage.CompactionWhoseReadErrorHasEndedIsRepeatedOnce`. The tester's script passed in 4 of 4 runs. Its set-up races with a compaction, so it is not among the reproducers.
