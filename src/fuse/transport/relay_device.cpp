@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
+#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
@@ -154,17 +156,24 @@ Result<void> RelayDevice::start_relaying(std::function<SaveResult()> save_change
 
 Result<void> RelayDevice::start_holder(const FileDescriptor& connection_directory) {
   std::array<int, 2> pipe_ends{};
-  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) {
-    return make_system_error("cannot create a pipe");
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pipe_ends.data()) != 0) {
+    return make_system_error("cannot create a socket pair");
   }
-  const FileDescriptor read_end(pipe_ends[0]);
+  FileDescriptor holder_end(pipe_ends[0]);
   holder_pipe_ = FileDescriptor(pipe_ends[1]);
   holder_id_ = fork();
   if (holder_id_ < 0) {
     return make_system_error("cannot start the holder of the sync relay");
   }
   if (holder_id_ == 0) {
-    hold_device(read_end.get(), connection_directory.get());
+    hold_device(holder_end.get(), connection_directory.get());
+  }
+  // Until the holder has detached its copy of the mount, an unmount would wait for no save.
+  holder_end = {};
+  if (char byte = 0; TEMP_FAILURE_RETRY(read(holder_pipe_.get(), &byte, 1)) != 1) {
+    spdlog::warn(
+        "the holder of the sync relay cannot leave the mount namespace. If this daemon is killed, "
+        "syncfs fails only once for each descriptor");
   }
   return {};
 }
@@ -177,10 +186,11 @@ void RelayDevice::hold_device(int pipe_descriptor, int directory_descriptor) {
   set_termination_action(SIG_IGN);
   close_other_descriptors(
       {pipe_descriptor, directory_descriptor, connection_.get(), device_.descriptor.get()});
-  if (!enter_empty_mount_namespace() || mlock(resident_pages_.get(), image_.size()) != 0) {
+  if (!enter_empty_mount_namespace() || mlock(resident_pages_.get(), image_.size()) != 0 ||
+      write(pipe_descriptor, "1", 1) != 1) {
     _exit(1);
   }
-  for (char byte = 0; read(pipe_descriptor, &byte, 1) != 0;) {
+  for (char byte = 0; read(pipe_descriptor, &byte, 1) < 0 && errno == EINTR;) {
   }
   sigset_t signals;
   sigemptyset(&signals);
