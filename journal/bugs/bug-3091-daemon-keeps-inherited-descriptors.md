@@ -14,11 +14,11 @@ The background daemon keeps its caller's descriptors, and so its locks.
 
 ## Fix
 
-The child closes all others but its pipe. The parent keeps them, so a lock lasts until the command returns.
+The child closes the others that it has inherited, once the mount works. Closing them at once caused bug 3331. The parent keeps them, so a lock lasts until the command returns.
 
 ## Cost
 
-A background mount cannot read its credential from `/dev/fd/N`.
+None.
 
 ## Tests
 

@@ -216,6 +216,12 @@ Result<void> restore_cluster_maps(const std::filesystem::path& data_directory,
   }
   // The map of the server is written last.
   if (get_cluster_id(server_map) == plan.cluster_id() && is_restore_pending(data_directory, plan)) {
+    if (!std::ranges::equal(apply_cluster_file(server_map, file_map).server_addresses(),
+                            server_map.server_addresses())) {
+      return make_error(std::errc::invalid_argument,
+                        "the plan was already applied to this data, with a cluster file that has "
+                        "other addresses");
+    }
     return {};
   }
   RETURN_IF_ERROR(check_restore_plan(server_map, plan));

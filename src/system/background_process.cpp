@@ -6,8 +6,8 @@
 #include <unistd.h>
 
 #include <array>
-#include <climits>
 #include <cstdlib>
+#include <vector>
 
 #include "base/file_descriptor.h"
 
@@ -27,15 +27,29 @@ void detach_from_terminal(const std::filesystem::path& log_path) {
   std::ignore = chdir("/");
 }
 
+// Returns the open descriptors other than the standard ones.
+std::vector<int> list_descriptors() {
+  std::vector<int> descriptors;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    descriptors.push_back(std::stoi(entry.path().filename()));
+  }
+  // The descriptor of the listing is closed by now.
+  std::erase_if(descriptors, [](int descriptor) {
+    return descriptor <= STDERR_FILENO || fcntl(descriptor, F_GETFD) < 0;
+  });
+  return descriptors;
+}
+
 }  // namespace
 
 Result<void> run_in_background_process(
     const std::function<Result<void>(ReadinessCallback)>& daemon) {
+  const std::vector<int> inherited_descriptors = list_descriptors();
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) {
     return make_system_error("cannot create a pipe");
   }
-  FileDescriptor read_end(pipe_ends[0]);
+  const FileDescriptor read_end(pipe_ends[0]);
   FileDescriptor write_end(pipe_ends[1]);
   const pid_t pid = fork();
   if (pid < 0) {
@@ -43,12 +57,12 @@ Result<void> run_in_background_process(
   }
   char byte = 0;
   if (pid == 0) {
-    // The daemon would keep the locks and pipes of its caller.
-    read_end = FileDescriptor();
-    close_range(STDERR_FILENO + 1, write_end.get() - 1, 0);
-    close_range(write_end.get() + 1, UINT_MAX, 0);
     return daemon([&](const std::filesystem::path& log_path) {
       detach_from_terminal(log_path);
+      // The daemon would keep its caller's locks and pipes. Until now it could read /dev/fd/N.
+      for (const int descriptor : inherited_descriptors) {
+        close(descriptor);
+      }
       std::ignore = write(write_end.get(), &byte, 1);
     });
   }

@@ -13,7 +13,7 @@ using ReadinessCallback = std::function<void(const std::filesystem::path& log_pa
 // Runs `daemon` in a child process with its own session, which shares the caller's standard error
 // until it is ready. In the caller, returns once the child is ready, or exits with the child's
 // status if that ends first. In the child, returns the result of `daemon`. Must be called before
-// any other thread starts. The child keeps only the standard descriptors.
+// any other thread starts. The child closes its inherited descriptors when it is ready.
 [[nodiscard]] Result<void> run_in_background_process(
     const std::function<Result<void>(ReadinessCallback)>& daemon);
 
