@@ -15,7 +15,8 @@ The model freed the space at once. But a shard [skips a writer](../../docs/inter
 
 ## Fix
 
-The checker counts freed space as used only if another session had not committed the mutation when the refused call started, and either left it uncommitted for 5 s of that call, or expired before its commit.
+The checker counts freed space as used only if another session had not committed the mutation when the refused call started, and either left it uncommitted for 5 s of that call, or expired before both its commit and the refusal.
+A first version counted the 5 s from the previous event of the history, and any later expiry. The review rejected both.
 A refusal that does not wait for a reachable writer's deletions is still a violation. With this change on edc627d0, the seed passes.
 
 ## Rejected: waiting for the silent writer

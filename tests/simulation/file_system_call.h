@@ -66,6 +66,7 @@ struct CallOutcome {
   // returned. The latter is set later for a pending mutation, and is SIZE_MAX until then.
   size_t start_index = 0;
   std::shared_ptr<size_t> return_index;
+  Duration start_time{0};  // Of the operation.
   std::vector<ListedEntry> entries;
   std::string data;
   uint64_t write_offset = 0;

@@ -23,7 +23,6 @@ struct SpaceRelease {
   SessionId session_id = 0;
   uint64_t size_bytes = 0;
   Duration commit_time{0};
-  bool is_recovered = false;  // From the edges, after the expiry of its session.
 };
 
 // The lost mutations of one session.
@@ -118,11 +117,9 @@ class HistoryChecker {
     const uint64_t used_bytes = model_.get_maximum_used_bytes({});
     const auto commit_time = facts_.commit_times.find({event.session_id, call.sequence});
     if (used_bytes < earlier_bytes && commit_time != facts_.commit_times.end()) {
-      space_releases_.push_back(
-          {.session_id = event.session_id,
-           .size_bytes = earlier_bytes - used_bytes,
-           .commit_time = commit_time->second,
-           .is_recovered = call.sequence > get_reintegrated_sequence(event.session_id)});
+      space_releases_.push_back({.session_id = event.session_id,
+                                 .size_bytes = earlier_bytes - used_bytes,
+                                 .commit_time = commit_time->second});
     }
   }
 
@@ -130,13 +127,15 @@ class HistoryChecker {
   // expired, or stayed silent for kSilentWriterTimeout of the call.
   [[nodiscard]] uint64_t count_unreleased_bytes(const HistoryEvent& event,
                                                 const CallEvent& call) const {
-    const size_t start_index = call.outcome.start_index;
-    const Duration start_time = start_index == 0 ? Duration(0) : history_[start_index - 1].time;
+    const Duration start_time = call.outcome.start_time;
     uint64_t size_bytes = 0;
     for (const SpaceRelease& release : space_releases_) {
       const Duration silence = std::min(release.commit_time, event.time) - start_time;
+      const auto expiry_time = facts_.expiry_times.find(release.session_id);
+      const bool has_expired = expiry_time != facts_.expiry_times.end() &&
+                               expiry_time->second <= std::min(release.commit_time, event.time);
       if (release.session_id != event.session_id && release.commit_time > start_time &&
-          (release.is_recovered || silence >= kSilentWriterTimeout)) {
+          (has_expired || silence >= kSilentWriterTimeout)) {
         PROBE("simulation.refusal_precedes_space_release");
         size_bytes += release.size_bytes;
       }

@@ -28,6 +28,7 @@ struct HistoryFacts {
   std::map<SessionId, Sequence> expiry_sequences;
   bool may_retain_space = false;  // Snapshots may cause ENOSPC for any growth.
   std::vector<SnapshotFacts> snapshots;
+  std::map<SessionId, Duration> expiry_times{};
   CommitTimes commit_times;  // A mutation without an entry counts as committed at once.
 };
 

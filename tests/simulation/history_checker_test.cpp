@@ -212,12 +212,17 @@ TEST_F(RefusalAfterTruncation, IsLegalOnlyAfterTheTimeoutOfASilentWriter) {
   EXPECT_TRUE(is_legal(5s, 60s));
   EXPECT_FALSE(is_legal(4s, 60s));
   EXPECT_FALSE(is_legal(60s, 4s));
+  std::get<CallEvent>(history_.back().body).outcome.start_time = 6s;
+  EXPECT_FALSE(is_legal(10s, 60s));
 }
 
 TEST_F(RefusalAfterTruncation, IsLegalOnlyBeforeTheRecoveryOfAnExpiredWriter) {
   facts_.expiry_sequences[kWriter] = kTruncationSequence - 1;
+  facts_.expiry_times[kWriter] = 0s;
   EXPECT_TRUE(is_legal(1s, 60s));
   EXPECT_FALSE(is_legal(1s, 0s));
+  facts_.expiry_times[kWriter] = 2s;
+  EXPECT_FALSE(is_legal(1s, 60s));
 }
 
 TEST_F(RefusalAfterTruncation, IsNeverLegalForTheWriterItself) {

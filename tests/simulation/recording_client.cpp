@@ -25,11 +25,13 @@ RecordingClient::RecordingClient(SimulatedCluster& cluster, Recording& recording
 
 RecordingClient::Attempt RecordingClient::track_operation(Attempt attempt) {
   return [this, attempt = std::move(attempt), start_index = get_history_size(),
+          start_time = world_.get_elapsed_time(),
           is_repeated = std::shared_ptr<bool>()](client::Operation& operation) mutable {
     if (is_repeated != nullptr && operation.get_pending_mutation() == nullptr) {
       *is_repeated = true;
     }
     operation_start_index_ = start_index;
+    operation_start_time_ = start_time;
     is_repeated_.reset();
     const bool is_finished = attempt(operation);
     is_repeated = is_repeated_;
@@ -57,6 +59,7 @@ CallOutcome RecordingClient::perform_call(client::Operation& operation, const Fi
                   .uses_expired_reference = !has_suspended_ && reference_session_id != 0 &&
                                             reference_session_id != status.session_id};
   event.outcome.start_index = std::min(operation_start_index_, get_history_size());
+  event.outcome.start_time = std::min(operation_start_time_, world_.get_elapsed_time());
   if (call.is_mutation() && event.outcome.is_success() &&
       status.accepted_sequence != earlier_sequence) {
     event.sequence = status.accepted_sequence;

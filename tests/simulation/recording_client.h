@@ -67,6 +67,7 @@ class RecordingClient {
   WriteBackHandler on_write_back_ = [](const std::vector<KeyRange>&) {};
   bool has_suspended_ = false;
   size_t operation_start_index_ = SIZE_MAX;
+  Duration operation_start_time_ = Duration::max();
   std::shared_ptr<bool> is_repeated_;  // Of the pending mutation that the current attempt has made.
   // The `return_index` of each pending mutation.
   std::map<std::pair<SessionId, Sequence>, std::shared_ptr<size_t>> return_indexes_;

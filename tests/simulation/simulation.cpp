@@ -290,6 +290,7 @@ class Simulation {
       }
     }
     facts.commit_times = commit_times_;
+    facts.expiry_times = monitor_.get_expiry_checker().get_expiry_times();
     for (const proto::SessionState& state : reported_outcomes_) {
       if (state.committed_sequence() != facts.committed_sequences.at(state.session_id())) {
         return make_violation("a client misreported its predecessor: {}", state.ShortDebugString());

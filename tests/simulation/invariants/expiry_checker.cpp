@@ -44,6 +44,7 @@ void ExpiryChecker::observe_active_state(const Transmission& reply) {
 }
 
 Result<void> ExpiryChecker::check_expiry(SessionId session_id) {
+  expiry_times_.try_emplace(session_id, cluster_.get_world().get_elapsed_time());
   for (const TestClient& client : cluster_.get_clients()) {
     if (!client.is_running()) {
       continue;

@@ -19,6 +19,11 @@ class ExpiryChecker final : public MessageChecker {
   Result<void> check_send(const Transmission& transmission) override;
   void observe_delivery(const Transmission& transmission) override;
 
+  // When a server first treated each session as expired.
+  [[nodiscard]] const std::map<SessionId, Duration>& get_expiry_times() const {
+    return expiry_times_;
+  }
+
  private:
   struct Session {
     Duration lease_duration{0};
@@ -32,6 +37,7 @@ class ExpiryChecker final : public MessageChecker {
   std::map<SessionId, Session> sessions_;
   // The arrival of each unconfirmed renewal, by connection id and request id.
   std::map<std::pair<uint64_t, uint64_t>, Duration> renewal_times_;
+  std::map<SessionId, Duration> expiry_times_;
   std::set<SessionId> closed_session_ids_;  // Their clients have asked to end them.
 };
 

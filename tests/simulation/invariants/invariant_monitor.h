@@ -54,6 +54,7 @@ class InvariantMonitor {
   // The same for the tasks that have read from a store.
   [[nodiscard]] Duration get_reading_task_duration() const { return reading_task_duration_; }
   [[nodiscard]] const RaftChecker& get_raft_checker() const { return raft_checker_; }
+  [[nodiscard]] const ExpiryChecker& get_expiry_checker() const { return expiry_checker_; }
 
  private:
   void check_send(const Transmission& transmission);
