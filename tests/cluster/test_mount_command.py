@@ -12,7 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from harness import TIMEOUT_SECONDS, list_mount_points, run_epochfs, wait_until
+from harness import EPOCHFS, TIMEOUT_SECONDS, list_mount_points, run_epochfs, wait_until
 from posix_support import expect_errno, needs_root
 
 SMALL_CLUSTER = {"servers": 3, "edges": 0, "rtt": "10ms"}
@@ -198,12 +198,23 @@ def test_discarded_epochs_fail_descriptors_and_mutations_until_recover(start_clu
     cluster = start_cluster(**SMALL_CLUSTER, lease="6s")
     mount = cluster.mounts[0]
     (mount / "directory").mkdir()
+    # A later child would inherit the descriptor, whose close waits for a save during the partition.
+    heal_command = [
+        "sh",
+        "-c",
+        'read line && exec "$0" cluster heal "$1"',
+        EPOCHFS,
+        cluster.directory,
+    ]
+    heal_process = subprocess.Popen(heal_command, stdin=subprocess.PIPE)
     descriptor = os.open(mount / "file", os.O_WRONLY | os.O_CREAT)
     os.fsync(descriptor)
     cluster.partition("mount-0")
+    os.write(descriptor, b"lost")
     (mount / "directory" / "lost").mkdir()
     assert os.listdir(cluster.mounts[1] / "directory") == []
-    cluster.heal()
+    heal_process.communicate(b"\n")
+    assert heal_process.returncode == 0
     wait_until(lambda: cluster.get_status(0)["discarded"])
     with expect_errno(errno.EIO):
         (mount / "refused").mkdir()
