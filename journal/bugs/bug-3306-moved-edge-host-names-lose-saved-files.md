@@ -29,6 +29,11 @@ The session also records the disk ids. An edge with another id and without the c
 waits while those are a majority. It continues once the names lead to the old disks, or after an eviction. An edge now stores its id
 before it reports it. Requiring the client's log instead of the id was rejected, because an edge may forget a log without epochs.
 
+## Failed attempts
+
+The first version counted an edge that the client had never reached, because two names led to one disk, as a lost disk. The recovery
+in `tests/reproducers/leads/one_edge_counts_twice_in_quorum.py` then waited.
+
 ## Tests
 
 `tests/reproducers/core/moved_edge_host_names_lose_saved_files.py`

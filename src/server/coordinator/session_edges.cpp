@@ -12,6 +12,14 @@ EdgeQuorumCounter::EdgeQuorumCounter(const proto::SessionRecord& session,
   expected_ids_.resize(session.edge_addresses_size());
   expected_disk_ids_.assign(session.edge_disk_ids().begin(), session.edge_disk_ids().end());
   expected_disk_ids_.resize(expected_ids_.size());
+  // If two addresses led the client to one disk, it has not used one of the edges.
+  std::set<uint64_t> disk_ids;
+  for (size_t index = 0; index < expected_ids_.size(); ++index) {
+    if (const uint64_t disk_id = expected_disk_ids_[index];
+        disk_id != 0 && !disk_ids.insert(disk_id).second) {
+      expected_ids_[index] = 0;
+    }
+  }
 }
 
 bool EdgeQuorumCounter::add_answer(size_t edge_index, const EdgeAnswer& answer) {
