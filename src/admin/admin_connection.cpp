@@ -141,7 +141,7 @@ bool AdminConnection::has_revocations() {
 std::vector<client::ReplicaReply> AdminConnection::survey_replicas(const proto::Message& request) {
   while (true) {
     const uint64_t surveyed_version = cluster_map_.version();
-    std::vector<client::ReplicaReply> replies = run_survey(request);
+    std::vector<client::ReplicaReply> replies = run_survey(request, /*waits_for_followers=*/false);
     bool has_all_leaders = true;
     for (ShardId shard_id = 0; shard_id < count_placements(cluster_map_); ++shard_id) {
       has_all_leaders = has_all_leaders && client::has_leader_replied(replies, shard_id);
@@ -158,13 +158,15 @@ void AdminConnection::refresh_cluster_map() {
   std::ignore = survey_replicas(request);
 }
 
-std::vector<client::ReplicaReply> AdminConnection::run_survey(const proto::Message& request) {
+std::vector<client::ReplicaReply> AdminConnection::run_survey(const proto::Message& request,
+                                                              bool waits_for_followers) {
   std::promise<std::vector<client::ReplicaReply>> promise;
   std::future<std::vector<client::ReplicaReply>> future = promise.get_future();
   std::optional<client::ReplicaSurvey> survey;
   runtime_.run_serialized([&] {
-    survey.emplace(runtime_, cluster_map_, request,
-                   [&](auto replies) { promise.set_value(std::move(replies)); });
+    survey.emplace(
+        runtime_, cluster_map_, request,
+        [&](auto replies) { promise.set_value(std::move(replies)); }, waits_for_followers);
   });
   std::vector<client::ReplicaReply> replies = future.get();
   runtime_.run_serialized([&] { survey.reset(); });

@@ -42,6 +42,9 @@ class AdminConnection {
   // See ReplicaSurvey. Adopts the newest cluster map of the replies, and repeats the idempotent
   // `request` with the hosts of that map unless all leaders have replied.
   [[nodiscard]] std::vector<client::ReplicaReply> survey_replicas(const proto::Message& request);
+  // A single ReplicaSurvey.
+  [[nodiscard]] std::vector<client::ReplicaReply> run_survey(const proto::Message& request,
+                                                             bool waits_for_followers);
   // The first map may be from a removed server, which receives no newer ones. Needs no leader.
   void refresh_cluster_map();
   [[nodiscard]] bool is_server_answering(ServerId server_id);
@@ -56,7 +59,6 @@ class AdminConnection {
 
   Result<proto::Message> send_request(client::ShardLinkOptions options, proto::Message request,
                                       Duration timeout, bool waits_while_connected = false);
-  std::vector<client::ReplicaReply> run_survey(const proto::Message& request);
   Result<client::ShardLinkOptions> make_link_options(ShardId shard_id);
 
   proto::ClusterMap cluster_map_;

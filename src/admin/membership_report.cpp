@@ -15,6 +15,9 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+// A server of an earlier format version supplies no keys for a repair.
+constexpr uint32_t kRepairFormatVersion = 4;
+
 std::string_view get_server_state(const proto::MembershipStatus& status, int server_id) {
   if (contains_server(status.cluster_map().removed_server_ids(), server_id)) {
     return "removed";
@@ -67,6 +70,18 @@ std::string_view get_shard_state(const proto::MembershipStatus& status, ShardId 
   return report.healthy_server_ids_size() < placement.server_ids_size() ? "degraded" : "healthy";
 }
 
+// A replica with damage cannot replace another one.
+std::vector<ServerId> list_healthy_server_ids(const proto::ShardReport& report) {
+  std::vector<ServerId> server_ids(report.healthy_server_ids().begin(),
+                                   report.healthy_server_ids().end());
+  for (const proto::StoreHealth& store : report.stores()) {
+    if (store.damaged_interval_count() != 0) {
+      std::erase(server_ids, store.server_id());
+    }
+  }
+  return server_ids;
+}
+
 Json describe_shard(const proto::MembershipStatus& status, ShardId shard_id) {
   const proto::ShardPlacement& placement = get_placement(status.cluster_map(), shard_id);
   const proto::ShardReport& report = status.shards(static_cast<int>(shard_id));
@@ -76,7 +91,8 @@ Json describe_shard(const proto::MembershipStatus& status, ShardId shard_id) {
           {"servers", placement.server_ids()},
           {"leaving_servers", placement.leaving_server_ids()},
           {"absent_servers", report.membership().absent_ids()},
-          {"healthy_servers", report.healthy_server_ids()},
+          {"healthy_servers", list_healthy_server_ids(report)},
+          {"duplicate_servers", report.duplicate_server_ids()},
           {"session_count", report.session_count()},
           {"used_bytes", report.used_bytes()},
           {"copied_bytes", report.copied_bytes()},
@@ -147,22 +163,21 @@ std::string format_shard(const Json& shard) {
                      format_value(shard["healthy_servers"]), replicas);
 }
 
-// Whether an added server is down, or a running one has yet to catch up with a shard.
+// Whether a server is down or a replica is not healthy. A lost bootstrap server whose replicas have
+// moved away does not count.
 bool has_unfinished_server(const proto::MembershipStatus& status) {
   const proto::ClusterMap& map = status.cluster_map();
-  const auto is_reachable = [&](ServerId server_id) {
-    return status.servers(static_cast<int>(server_id)).is_reachable();
-  };
-  for (ServerId server_id = map.bootstrap_server_count();
-       std::cmp_less(server_id, status.servers_size()); ++server_id) {
-    if (is_server_active(map, server_id) && !is_reachable(server_id)) {
+  for (int server_id = 0; server_id < status.servers_size(); ++server_id) {
+    const proto::ServerStatus& server = status.servers(server_id);
+    if (is_server_active(map, server_id) && !server.is_reachable() &&
+        (!server.is_lost() || std::cmp_greater_equal(server_id, map.bootstrap_server_count()))) {
       return true;
     }
   }
   for (int shard_id = 0; shard_id < map.shards_size(); ++shard_id) {
+    const std::vector<ServerId> healthy_ids = list_healthy_server_ids(status.shards(shard_id));
     if (std::ranges::any_of(map.shards(shard_id).server_ids(), [&](ServerId server_id) {
-          return is_reachable(server_id) &&
-                 !contains_server(status.shards(shard_id).healthy_server_ids(), server_id);
+          return !contains_server(healthy_ids, server_id);
         })) {
       return true;
     }
@@ -188,8 +203,32 @@ Json describe_cluster(const proto::MembershipStatus& status) {
   return report;
 }
 
-std::string format_warnings(const Json& report) {
+std::string format_replica_warnings(const Json& report) {
   std::string text;
+  std::set<ServerId> duplicate_ids;
+  const auto supplies_keys = [&](const Json& server_id) {
+    return report["servers"].at(server_id.get<size_t>())["max_format_version"] >=
+           kRepairFormatVersion;
+  };
+  for (const Json& shard : report["shards"]) {
+    duplicate_ids.merge(shard["duplicate_servers"].get<std::set<ServerId>>());
+    const Json& healthy_ids = shard["healthy_servers"];
+    if (shard["state"] == "damaged" && !healthy_ids.empty() &&
+        std::ranges::none_of(healthy_ids, supplies_keys)) {
+      text +=
+          fmt::format("\nOnly an upgraded replica can repair shard {}. Upgrade server {} next.\n",
+                      format_value(shard["id"]), format_value(healthy_ids.front()));
+    }
+  }
+  for (const ServerId server_id : duplicate_ids) {
+    text += fmt::format(
+        "\nTwo processes run as server {}. Stop the one that is not at its address.\n", server_id);
+  }
+  return text;
+}
+
+std::string format_warnings(const Json& report) {
+  std::string text = format_replica_warnings(report);
   for (const Json& server : report["servers"]) {
     if (server["max_format_version"] != 0 &&
         server["max_format_version"] < report["format_version"]) {

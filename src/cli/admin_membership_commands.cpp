@@ -14,6 +14,7 @@
 #include "admin/membership_report.h"
 #include "admin/node_bundle.h"
 #include "admin/revocation.h"
+#include "admin/store_survey.h"
 #include "cli/admin_command.h"
 #include "client/link/replica_reply.h"
 #include "model/cluster_map.h"
@@ -113,6 +114,7 @@ Result<void> print_status(admin::AdminConnection& connection, const MembershipOp
     std::optional<proto::MembershipStatus> status;
     if (!is_root_shard_waiting(outage.awaited_servers)) {
       ASSIGN_OR_RETURN(status, send_request(connection, {}));
+      admin::add_missing_stores(connection, *status);
     }
     report = admin::make_membership_report(status, outage);
     settled_count = report["settled"] ? settled_count + 1 : 0;

@@ -1,6 +1,9 @@
 #include "raft/follower_progress.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <utility>
 
 namespace epochfs::raft {
 namespace {
@@ -8,6 +11,8 @@ namespace {
 constexpr uint64_t kResponseTimeoutTicks = 20;
 // A copy takes time in proportion to the shard's size, so a short silence must not restart it.
 constexpr uint64_t kSnapshotTimeoutTicks = 600;
+// Exceeds the interval of a member's status requests and campaigns.
+constexpr uint64_t kOtherProcessTimeoutTicks = 100;
 
 }  // namespace
 
@@ -18,14 +23,39 @@ FollowerProgress::FollowerProgress(RaftContext& context, ServerId follower_id)
 
 void FollowerProgress::advance_tick() {
   ++silent_tick_count_;
+  for (auto& [process_id, process] : other_processes_) {
+    ++process.age_tick_count;
+    ++process.silent_tick_count;
+  }
+  std::erase_if(other_processes_, [](const auto& element) {
+    return element.second.silent_tick_count >= kOtherProcessTimeoutTicks;
+  });
   is_heartbeat_due_ = true;
   if (has_data_in_flight()) {
     context_.add_message(follower_id_).mutable_keepalive();
   }
 }
 
-void FollowerProgress::record_process_id(uint64_t process_id) {
+bool FollowerProgress::record_sender(const proto::RaftMessage& message) {
+  const uint64_t process_id = message.process_id();
+  const auto other = other_processes_.find(process_id);
+  if (other != other_processes_.end() && !message.has_append_reply()) {
+    OtherProcess& process = other->second;
+    process.silent_tick_count = 0;
+    process.has_empty_disk = message.has_status_request() && message.incarnation() == 0;
+    // An earlier message may have been in flight when its process ended.
+    if (process.age_tick_count >= kResponseTimeoutTicks &&
+        !std::exchange(process.is_duplicate, true)) {
+      spdlog::error(
+          "shard_id={}: two processes run as server_id={}. Stop the one that is not at that "
+          "server's address",
+          context_.get_options().shard_id, follower_id_);
+    }
+    return false;
+  }
   if (process_id_ && *process_id_ != process_id) {
+    other_processes_.erase(process_id);
+    other_processes_.try_emplace(*process_id_);
     matched_index_ = 0;
     durable_index_ = 0;
     unconfirmed_index_ = 0;
@@ -36,6 +66,19 @@ void FollowerProgress::record_process_id(uint64_t process_id) {
     start_probing(context_.get_log().get_last_index());
   }
   process_id_ = process_id;
+  return true;
+}
+
+bool FollowerProgress::has_duplicate() const {
+  return std::ranges::any_of(other_processes_,
+                             [](const auto& element) { return element.second.is_duplicate; });
+}
+
+bool FollowerProgress::has_empty_replacement() const {
+  return std::ranges::any_of(other_processes_, [](const auto& element) {
+    return element.second.has_empty_disk &&
+           element.second.silent_tick_count < kResponseTimeoutTicks;
+  });
 }
 
 void FollowerProgress::receive_reply(const proto::RaftAppendReply& reply) {
@@ -131,7 +174,7 @@ bool FollowerProgress::needs_log() const {
 }
 
 bool FollowerProgress::has_caught_up_to(uint64_t index) const {
-  return is_responsive() && is_verified_ && applied_index_ >= index;
+  return is_responsive() && is_verified_ && std::min(applied_index_, durable_index_) >= index;
 }
 
 void FollowerProgress::start_probing(uint64_t previous_index) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 
 #include "raft/raft_context.h"
@@ -17,7 +18,13 @@ class FollowerProgress {
 
   void advance_tick();
   // Forgets what an earlier process of the follower acknowledged: its disk may have changed.
-  void record_process_id(uint64_t process_id);
+  // A known process replaces the current one only by a reply, because two machines may use one
+  // server id. Returns whether `message` is from the current process.
+  bool record_sender(const proto::RaftMessage& message);
+  // Whether a second process with the follower's id keeps sending, but receives nothing.
+  [[nodiscard]] bool has_duplicate() const;
+  // Whether another process with an empty disk is about to replace the current one.
+  [[nodiscard]] bool has_empty_replacement() const;
   // The follower has not caught up until it answers again.
   void record_disconnection() { is_verified_ = false; }
   void receive_reply(const proto::RaftAppendReply& reply);
@@ -62,11 +69,18 @@ class FollowerProgress {
   // Whether the leader keeps the entries after get_replicated_index(), within its limit.
   [[nodiscard]] bool needs_log() const;
   [[nodiscard]] bool is_stopping() const { return is_stopping_; }
-  // Whether the follower answers, is verified, and has applied the entry at `index`.
+  // Whether the follower answers, is verified, and has synced and applied the entry at `index`.
   [[nodiscard]] bool has_caught_up_to(uint64_t index) const;
 
  private:
   enum class State : uint8_t { kProbing, kStreaming, kAwaitingSnapshot };
+
+  struct OtherProcess {
+    uint64_t age_tick_count = 0;  // Since it was the current process.
+    uint64_t silent_tick_count = 0;
+    bool has_empty_disk = false;
+    bool is_duplicate = false;
+  };
 
   void start_probing(uint64_t previous_index);
   void receive_rejection(const proto::RaftAppendRejection& rejection);
@@ -76,6 +90,7 @@ class FollowerProgress {
   RaftContext& context_;
   const ServerId follower_id_;
   std::optional<uint64_t> process_id_;
+  std::map<uint64_t, OtherProcess> other_processes_;  // By process id.
   State state_ = State::kProbing;
   uint64_t attempt_id_ = 0;
   uint64_t sent_index_ = 0;  // The previous index of the next request.

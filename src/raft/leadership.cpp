@@ -127,7 +127,14 @@ bool Leadership::has_responsive_quorum() const {
 }
 
 std::vector<ServerId> Leadership::get_healthy_member_ids() const {
-  return list_caught_up_member_ids(recent_progress_.front().applied_index);
+  const uint64_t index = recent_progress_.front().applied_index;
+  std::vector<ServerId> member_ids = list_caught_up_member_ids(index);
+  std::erase_if(member_ids, [&](ServerId member_id) {
+    return member_id == context_.get_server_id()
+               ? context_.get_log().get_durable_index() < index || context_.has_stalled_disk()
+               : followers_.at(member_id).has_empty_replacement();
+  });
+  return member_ids;
 }
 
 uint64_t Leadership::get_replicated_index() const {

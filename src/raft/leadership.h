@@ -63,7 +63,7 @@ class Leadership {
   void advance_commit_index();
   // The followers that are lost, or were silent for the absence delay.
   [[nodiscard]] std::vector<ServerId> list_silent_follower_ids() const;
-  // The members that answer, are verified, and have applied the entry at `index`.
+  // The members that answer, are verified, and have synced and applied the entry at `index`.
   [[nodiscard]] std::vector<ServerId> list_caught_up_member_ids(uint64_t index) const;
   [[nodiscard]] std::optional<ServerId> find_successor() const;
   void change_membership();

@@ -59,6 +59,7 @@ void LogCompactor::start_flush_if_due() {
     return;
   }
   is_flushing_ = true;
+  flush_tick_count_ = 0;
   // The latest interval is kept for followers that lag, unless a large batch has enlarged it.
   const bool is_oversized = unflushed_bytes > 2 * interval_bytes;
   store_.flush_in_background(running_flush_.guard_callback([this, position, is_oversized] {

@@ -91,15 +91,18 @@ class RaftContext {
   [[nodiscard]] bool is_shutting_down() const { return is_stopping_; }
   // A member whose store has stalled acts like a stopping one until the store continues.
   void set_store_stalled(bool is_stalled) { is_store_stalled_ = is_stalled; }
-  void set_placement_outdated(bool is_outdated) { is_placement_outdated_ = is_outdated; }
   // So does one with damage that keeps it from serving. But it campaigns if no other member leads,
   // because repairs need members that have applied the same entries.
   void set_store_impaired(bool is_impaired) { is_store_impaired_ = is_impaired; }
-  [[nodiscard]] bool may_campaign() const {
-    return !is_stopping_ && !is_store_stalled_ && !is_placement_outdated_;
-  }
+  // The same holds while its server cannot store the cluster map.
+  void set_placement_outdated(bool is_outdated) { is_placement_outdated_ = is_outdated; }
+  // It also holds while a sync of the log or a flush that writes wait for has stalled.
+  void set_sync_stalled(bool is_stalled) { is_sync_stalled_ = is_stalled; }
+  [[nodiscard]] bool has_stalled_disk() const { return is_store_stalled_ || is_sync_stalled_; }
+  [[nodiscard]] bool may_campaign() const { return !is_stopping_ && !is_store_stalled_; }
   [[nodiscard]] bool is_stopping() const {
-    return !may_campaign() || is_store_impaired_ || !has_usable_store();
+    return !may_campaign() || is_store_impaired_ || is_placement_outdated_ || is_sync_stalled_ ||
+           !has_usable_store();
   }
 
   // While the store is backlogged, a follower acknowledges no further entry, which bounds its log.
@@ -108,6 +111,7 @@ class RaftContext {
 
   [[nodiscard]] RaftLog& get_log() const { return log_; }
   [[nodiscard]] uint64_t get_term() const { return log_.get_hard_state().term(); }
+  [[nodiscard]] uint64_t get_process_id() const { return process_id_; }
   uint64_t generate_random_number() { return random_(); }
 
   [[nodiscard]] uint64_t get_commit_index() const { return commit_index_; }
@@ -150,6 +154,7 @@ class RaftContext {
   bool is_stopping_ = false;
   bool is_store_stalled_ = false;
   bool is_store_impaired_ = false;
+  bool is_sync_stalled_ = false;
   bool is_placement_outdated_ = false;
   bool is_store_backlogged_ = false;
   RaftEffects effects_;

@@ -72,8 +72,9 @@ std::optional<proto::RaftMessage> RaftCore::receive_message(proto::RaftMessage m
   } else if (!message.has_status_request() && !message.has_status_reply()) {
     return std::nullopt;
   }
-  if (FollowerProgress* follower = find_follower(sender_id)) {
-    follower->record_process_id(message.process_id());
+  if (FollowerProgress* follower = find_follower(sender_id);
+      follower != nullptr && !follower->record_sender(message) && message.has_store_health()) {
+    return std::nullopt;
   }
   if (message.has_status_request()) {
     recovery_.answer_request(sender_id, message.status_request(), get_leadership());

@@ -26,6 +26,8 @@ namespace {
 constexpr uint64_t kFragmentsPerApplyTask = 2;
 
 constexpr uint64_t kHealthCheckTicks = 10;
+// A sync or flush that takes this long is on a full or failing disk.
+constexpr uint64_t kSyncStallTicks = 100;
 
 // Connects the protocol to the runtime. Inputs only change state and schedule process_changes, so
 // all that arrive together share their messages and their sync.
@@ -143,6 +145,9 @@ class RaftReplica final : public Replica {
         if (const auto& health = follower.get_store_health(); health && follower.is_responsive()) {
           *report.add_stores() = *health;
         }
+        if (follower.has_duplicate()) {
+          report.add_duplicate_server_ids(follower_id);
+        }
       }
     }
     return report;
@@ -151,6 +156,8 @@ class RaftReplica final : public Replica {
   [[nodiscard]] proto::StoreHealth get_store_health() const override {
     return maintenance_.get_health();
   }
+
+  [[nodiscard]] uint64_t get_process_id() const override { return context_.get_process_id(); }
 
   [[nodiscard]] std::optional<ServerId> get_leader_id() const override {
     return core_.get_leader_id();
@@ -163,7 +170,14 @@ class RaftReplica final : public Replica {
 
   void confirm_healthy_members(std::function<void(const std::vector<ServerId>&)> on_done) override {
     CHECK(is_serving_, "confirm_healthy_members requires the leadership");
-    health_checks_.push_back({.round = core_.get_leadership()->request_round(),
+    Leadership& leadership = *core_.get_leadership();
+    // The checks of one tick share an entry.
+    if (!leadership.is_transferring() && !has_flush_backlog() &&
+        std::exchange(probe_tick_, tick_count_) != tick_count_) {
+      probe_index_ = leadership.append_batch({});
+    }
+    health_checks_.push_back({.round = leadership.request_round(),
+                              .index = probe_index_,
                               .deadline_tick = tick_count_ + kHealthCheckTicks,
                               .on_done = std::move(on_done)});
     schedule_processing();
@@ -172,6 +186,7 @@ class RaftReplica final : public Replica {
  private:
   struct HealthCheck {
     uint64_t round = 0;
+    uint64_t index = 0;
     uint64_t deadline_tick = 0;
     std::function<void(const std::vector<ServerId>&)> on_done;
   };
@@ -183,6 +198,7 @@ class RaftReplica final : public Replica {
       schedule_tick();
       ++tick_count_;
       store_.advance_tick();
+      detect_stalled_sync();
       core_.advance_tick();
       snapshot_sender_.advance_tick();
       maintenance_.advance_tick();
@@ -190,6 +206,25 @@ class RaftReplica final : public Replica {
       update_stall_messages();
       process_changes();
     });
+  }
+
+  [[nodiscard]] bool has_flush_backlog() const {
+    return compactor_.has_flush_backlog(log_.get_last_index());
+  }
+
+  void detect_stalled_sync() {
+    sync_tick_count_ = log_.is_synced() ? 0 : sync_tick_count_ + 1;
+    compactor_.advance_tick();
+    const bool is_stalled =
+        sync_tick_count_ >= kSyncStallTicks ||
+        (compactor_.get_flush_tick_count() >= kSyncStallTicks && has_flush_backlog());
+    if (is_stalled && !context_.has_stalled_disk()) {
+      PROBE("raft.sync_stalled");
+      spdlog::warn("shard_id={} server_id={}: a write to the disk has not finished for {} s",
+                   context_.get_options().shard_id, context_.get_server_id(),
+                   kSyncStallTicks * kRaftTickInterval / std::chrono::seconds(1));
+    }
+    context_.set_sync_stalled(is_stalled);
   }
 
   void schedule_processing() {
@@ -205,8 +240,7 @@ class RaftReplica final : public Replica {
   void process_changes() {
     Leadership* leadership = core_.get_leadership();
     if (leadership != nullptr && !snapshot_sender_.needs_write_pause()) {
-      proposals_.submit_proposals(
-          *leadership, [this] { return compactor_.has_flush_backlog(log_.get_last_index()); });
+      proposals_.submit_proposals(*leadership, [this] { return has_flush_backlog(); });
     }
     context_.set_store_backlogged(store_.is_backlogged() ||
                                   compactor_.has_flush_backlog(store_.get_submitted_index()));
@@ -228,6 +262,7 @@ class RaftReplica final : public Replica {
       records_.sync_records(lifetime_.guard_callback(
           [this, messages = std::exchange(effects.messages_after_sync, {})]() mutable {
             log_.finish_sync();
+            sync_tick_count_ = 0;
             send_messages(messages);
             schedule_processing();
           }));
@@ -309,8 +344,12 @@ class RaftReplica final : public Replica {
       const HealthCheck& check = health_checks_.front();
       std::vector<ServerId> member_ids = leadership.get_healthy_member_ids();
       const size_t silent_count = std::erase_if(member_ids, [&](ServerId member_id) {
-        return member_id != context_.get_server_id() &&
-               leadership.get_followers().at(member_id).get_acknowledged_round() < check.round;
+        if (member_id == context_.get_server_id()) {
+          return log_.get_durable_index() < check.index;
+        }
+        const FollowerProgress& follower = leadership.get_followers().at(member_id);
+        return follower.get_acknowledged_round() < check.round ||
+               follower.get_durable_index() < check.index;
       });
       if (silent_count != 0 && tick_count_ < check.deadline_tick) {
         return;
@@ -329,6 +368,8 @@ class RaftReplica final : public Replica {
       is_serving_ = false;
       proposals_ = {};
       health_checks_.clear();
+      probe_index_ = 0;
+      probe_tick_.reset();
       update_stall_messages();
       callbacks_.on_leadership_lost();
     }
@@ -347,8 +388,11 @@ class RaftReplica final : public Replica {
   StoreMaintenance maintenance_;
   ProposalQueue proposals_;
   std::deque<HealthCheck> health_checks_;
+  uint64_t probe_index_ = 0;  // The entry of the latest health check.
+  std::optional<uint64_t> probe_tick_;
   uint64_t tick_count_ = 0;
-  bool is_serving_ = false;  // Between on_leadership_acquired and on_leadership_lost.
+  uint64_t sync_tick_count_ = 0;  // For which the log has waited without a finished sync.
+  bool is_serving_ = false;       // Between on_leadership_acquired and on_leadership_lost.
   bool is_processing_scheduled_ = false;
   Timer tick_timer_;
   Lifetime lifetime_;

@@ -84,19 +84,23 @@ class Replica {
   virtual void suspect_peer(ServerId peer_id) = 0;
   // Hands the leadership to a healthy voter, if there is one, and never campaigns again.
   virtual void begin_shutdown() = 0;
-  // The same while `is_outdated`, because only a leader that gets the placement can apply it.
+  // Hands over while `is_outdated`, because only a leader that gets the placement can apply it.
+  // It still campaigns if no other member leads.
   virtual void set_placement_outdated(bool is_outdated) = 0;
   [[nodiscard]] virtual bool is_transferring_leadership() const = 0;
 
   // Sets the fields that describe the replication.
   [[nodiscard]] virtual proto::ShardReport make_report() const = 0;
   [[nodiscard]] virtual proto::StoreHealth get_store_health() const = 0;
+  // See RaftMessage.process_id.
+  [[nodiscard]] virtual uint64_t get_process_id() const = 0;
   [[nodiscard]] virtual std::optional<ServerId> get_leader_id() const = 0;
-  // On a leader: the members, itself included, that answer and have caught up.
+  // On a leader: the members, itself included, that answer, and have synced and applied the log.
   [[nodiscard]] virtual std::vector<ServerId> get_healthy_member_ids() const = 0;
   // Only where propose_batch is allowed, and dropped like its callbacks. Within about a second,
-  // `on_done` receives the healthy members that have answered since this call and are not absent.
-  // An earlier answer may come from a process whose disk has been replaced since.
+  // `on_done` receives the healthy members that have answered since this call, have synced a new
+  // entry and are not absent. An earlier answer may come from a process whose disk has been
+  // replaced since, and only a write shows that the disk of an idle member works.
   virtual void confirm_healthy_members(
       std::function<void(const std::vector<ServerId>&)> on_done) = 0;
 };

@@ -101,6 +101,9 @@ class ReplicaGroup {
   [[nodiscard]] MemoryKeyValueStore& get_store(ServerId member_id) {
     return members_[member_id].running->store;
   }
+  [[nodiscard]] MemoryAppendLog& get_log(ServerId member_id) {
+    return members_[member_id].running->log;
+  }
   [[nodiscard]] SimulatedProcess& get_process(ServerId member_id);
   [[nodiscard]] const BatchHistory& get_history() const { return history_; }
   [[nodiscard]] SimulatedWorld& get_world() { return world_; }

@@ -17,8 +17,9 @@ constexpr Duration kSurveyTimeout = std::chrono::seconds(2);
 }  // namespace
 
 ReplicaSurvey::ReplicaSurvey(Runtime& runtime, const proto::ClusterMap& cluster_map,
-                             const proto::Message& request, ReplyHandler on_done)
-    : on_done_(std::move(on_done)), timer_(runtime) {
+                             const proto::Message& request, ReplyHandler on_done,
+                             bool waits_for_followers)
+    : on_done_(std::move(on_done)), waits_for_followers_(waits_for_followers), timer_(runtime) {
   for (ShardId shard_id = 0; shard_id < count_placements(cluster_map); ++shard_id) {
     for (const ServerId server_id : list_host_ids(get_placement(cluster_map, shard_id))) {
       const ReplicaKey key(shard_id, server_id);
@@ -44,7 +45,7 @@ ReplicaSurvey::~ReplicaSurvey() = default;
 void ReplicaSurvey::finish_request(ReplicaKey key) {
   connections_.erase(key);
   if (std::ranges::all_of(connections_, [this](const auto& element) {
-        return has_leader_replied(replies_, element.first.first);
+        return !waits_for_followers_ && has_leader_replied(replies_, element.first.first);
       })) {
     finish_survey();
   }

@@ -22,9 +22,11 @@ class ReplicaSurvey {
   using ReplyHandler = std::function<void(std::vector<ReplicaReply>)>;
 
   // `on_done` runs once all leaders or all reachable replicas have answered, and at the latest
-  // after two seconds. It may destroy the survey.
+  // after two seconds. With `waits_for_followers`, only the latter end it. It may destroy the
+  // survey.
   ReplicaSurvey(Runtime& runtime, const proto::ClusterMap& cluster_map,
-                const proto::Message& request, ReplyHandler on_done);
+                const proto::Message& request, ReplyHandler on_done,
+                bool waits_for_followers = false);
   ~ReplicaSurvey();
 
  private:
@@ -34,6 +36,7 @@ class ReplicaSurvey {
   void finish_survey();
 
   ReplyHandler on_done_;
+  const bool waits_for_followers_;
   std::map<ReplicaKey, std::unique_ptr<Connection>> connections_;  // Unanswered.
   std::vector<ReplicaReply> replies_;
   Timer timer_;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/probe.h"
 #include "raft/replica.h"
 #include "server/node/map_exchange.h"
 
@@ -9,6 +10,14 @@
 #include "proto/message.pb.h"
 
 namespace epochfs::server {
+namespace {
+
+// A reconnection drops the messages in flight. A process with an empty disk waits for the name
+// service, whereas any other is probably a replaced machine, which may run for long.
+constexpr Duration kEmptyPeerReconnectionInterval = std::chrono::seconds(2);
+constexpr Duration kReconnectionInterval = std::chrono::seconds(60);
+
+}  // namespace
 
 void RaftTransport::send_message(ServerId destination, proto::RaftMessage raft_message) {
   // The server adopts that map only from a majority of its root shard. No leader probes a removed
@@ -25,6 +34,42 @@ void RaftTransport::send_message(ServerId destination, proto::RaftMessage raft_m
   proto::Message message;
   *message.mutable_raft() = std::move(raft_message);
   connection.send_message(std::move(message));
+}
+
+void RaftTransport::check_sender(const proto::RaftMessage& raft_message) {
+  const ServerId peer_id = raft_message.sender_id();
+  for (const bool is_bulk : {false, true}) {
+    const auto receiver = process_ids_.find({peer_id, is_bulk});
+    if (receiver == process_ids_.end() || receiver->second == raft_message.process_id()) {
+      continue;
+    }
+    const Duration interval =
+        raft_message.incarnation() == 0 ? kEmptyPeerReconnectionInterval : kReconnectionInterval;
+    const auto previous = reconnections_.find(peer_id);
+    if (previous == reconnections_.end() ||
+        runtime_.get_time() >= previous->second.time + interval) {
+      PROBE("node.peer_reconnected");
+      reconnections_[peer_id] = {runtime_.get_time(), receiver->second};
+      close_connection({peer_id, /*is_bulk=*/false});
+      close_connection({peer_id, /*is_bulk=*/true});
+    }
+    return;
+  }
+}
+
+void RaftTransport::close_connection(ConnectionKey key) {
+  process_ids_.erase(key);
+  connections_[key].reset();
+}
+
+void RaftTransport::receive_process_id(ConnectionKey key, uint64_t process_id) {
+  process_ids_[key] = process_id;
+  const auto reconnection = reconnections_.find(key.first);
+  if (reconnection != reconnections_.end() &&
+      reconnection->second.previous_process_id.value_or(process_id) != process_id) {
+    reconnection->second.previous_process_id.reset();
+    on_peer_moved_(key.first);
+  }
 }
 
 void RaftTransport::set_stall_messages(
@@ -53,15 +98,17 @@ void RaftTransport::announce_cluster_map() {
   disputed_map_version_ = *options_.disputed_map_version;
   for (const auto& [key, connection] : connections_) {
     if (connection != nullptr) {
-      send_hello(*connection, disk_);
+      send_hello(key.first, *connection, disk_);
     }
   }
 }
 
-void RaftTransport::send_hello(Connection& connection, const std::optional<DiskState>& disk) const {
+void RaftTransport::send_hello(ServerId destination, Connection& connection,
+                               const std::optional<DiskState>& disk) const {
   proto::Message message;
   proto::ReplicaHello& hello = *message.mutable_replica_hello();
   hello.set_server_id(options_.server_id);
+  hello.set_destination_server_id(destination);
   hello.set_server_capacity_bytes(options_.server_capacity_bytes);
   hello.set_max_format_version(kLatestFormatVersion);
   *hello.mutable_cluster_map() = options_.cluster_map;
@@ -87,13 +134,16 @@ Connection& RaftTransport::get_connection(ConnectionKey key) {
     connection = runtime_.connect({.address = map.server_addresses(static_cast<int>(destination)),
                                    .service_id = options_.shard_id,
                                    .is_bulk = is_bulk});
-    connection->set_handlers(
-        {.on_message =
-             [this, key](const proto::Message& message) {
-               receive_map(key.first, message.cluster_map());
-             },
-         .on_closed = [this, key](const Error&) { connections_[key].reset(); }});
-    send_hello(*connection, disk_);
+    connection->set_handlers({.on_message =
+                                  [this, key](const proto::Message& message) {
+                                    if (message.has_raft()) {
+                                      receive_process_id(key, message.raft().process_id());
+                                    } else {
+                                      receive_map(key.first, message.cluster_map());
+                                    }
+                                  },
+                              .on_closed = [this, key](const Error&) { close_connection(key); }});
+    send_hello(destination, *connection, disk_);
   }
   return *connection;
 }

@@ -20,6 +20,7 @@
 #include "server/check/snapshot_check.h"
 #include "server/message_record.h"
 #include "server/node/cluster_id_filter.h"
+#include "server/node/destination_filter.h"
 #include "server/node/leader_term.h"
 #include "server/node/map_exchange.h"
 #include "server/node/peer_relay.h"
@@ -109,7 +110,7 @@ class RoutingShardNode final : public ShardNode {
       : runtime_(runtime),
         store_(runtime, store, options.shard_id),
         options_(std::move(options)),
-        transport_(runtime, options_),
+        transport_(runtime, options_, std::bind_front(&RoutingShardNode::handle_moved_peer, this)),
         disk_timer_(runtime) {
     if (has_cluster_id(options_.cluster_map)) {
       runtime_.set_cluster_id(get_cluster_id(options_.cluster_map));
@@ -156,6 +157,7 @@ class RoutingShardNode final : public ShardNode {
     }
     if (term_ != nullptr) {
       term_->adopt_cluster_map(map);
+      report_server_limits();
     }
   }
 
@@ -214,6 +216,12 @@ class RoutingShardNode final : public ShardNode {
     report_server_limits();
   }
 
+  void handle_moved_peer(ServerId peer_id) {
+    if (term_ != nullptr) {
+      term_->get_packs().handle_moved_replica(peer_id);
+    }
+  }
+
   void poll_disk_headroom() {
     const uint64_t headroom_bytes = options_.get_disk_headroom_bytes();
     const bool is_freeing = options_.is_freeing_disk_space && options_.is_freeing_disk_space();
@@ -227,14 +235,17 @@ class RoutingShardNode final : public ShardNode {
     }
   }
 
-  // The disk of a replica that is not connected sets no limit.
+  // The disk of a replica that is not connected, or has left the shard, sets no limit.
   void report_server_limits() {
     if (term_ == nullptr) {
       return;
     }
     DiskState fullest_disk = disk_;
+    const proto::ShardPlacement& placement = get_placement(options_.cluster_map, options_.shard_id);
     for (const auto& [connection_id, inbound] : connections_) {
-      fullest_disk = std::min(fullest_disk, inbound->disk);
+      if (inbound->replica_server_id && is_hosted_on(placement, *inbound->replica_server_id)) {
+        fullest_disk = std::min(fullest_disk, inbound->disk);
+      }
     }
     term_->report_server_limits(server_capacity_bytes_, fullest_disk);
   }
@@ -312,7 +323,8 @@ class RoutingShardNode final : public ShardNode {
     const std::shared_ptr<Inbound> inbound = connections_.at(connection_id);
     const proto::Credential& credential = inbound->get_credential();
     const Requester requester(inbound, message.request_id());
-    if (cluster_filter_.refuse_message(message, *inbound->connection, requester)) {
+    if (destination_filter_.refuse_message(message, requester) ||
+        cluster_filter_.refuse_message(message, *inbound->connection, requester)) {
       return;
     }
     if (is_relayed(*inbound, message)) {
@@ -330,7 +342,9 @@ class RoutingShardNode final : public ShardNode {
       return;
     }
     if (message.has_leader_request()) {
-      send_not_leader(options_, make_leader_hint(), requester);
+      proto::NotLeader hint = make_leader_hint();
+      *hint.mutable_store_health() = replica_->get_store_health();
+      send_not_leader(options_, std::move(hint), requester);
       return;
     }
     if (credential.role() != get_required_role(message)) {
@@ -341,10 +355,11 @@ class RoutingShardNode final : public ShardNode {
                        static_cast<int>(message.body_case()))});
     } else if (message.has_raft()) {
       if (message.raft().sender_id() == inbound->replica_server_id) {
+        transport_.check_sender(message.raft());
         replica_->receive_message(std::move(*message.mutable_raft()));
       }
     } else if (message.has_replica_hello()) {
-      handle_replica_hello(*inbound, message.replica_hello());
+      handle_replica_hello(*inbound, message.replica_hello(), requester);
     } else if (message.has_pack_request()) {
       handle_pack_request(*inbound, std::move(*message.mutable_pack_request()), requester);
     } else if (message.has_history_check()) {
@@ -484,7 +499,14 @@ class RoutingShardNode final : public ShardNode {
     }
   }
 
-  void handle_replica_hello(Inbound& inbound, const proto::ReplicaHello& hello) {
+  void handle_replica_hello(Inbound& inbound, const proto::ReplicaHello& hello,
+                            const Requester& requester) {
+    if (hello.has_destination_server_id() && !inbound.hello.has_destination_server_id()) {
+      proto::Message message;
+      message.mutable_raft()->set_sender_id(options_.server_id);
+      message.mutable_raft()->set_process_id(replica_->get_process_id());
+      requester.send_notification(std::move(message));
+    }
     if (hello.server_id() < kMaxServerCount) {
       inbound.hello = hello;
       admit_replica(inbound);
@@ -500,6 +522,7 @@ class RoutingShardNode final : public ShardNode {
   RaftTransport transport_;
   PackHolder pack_holder_{runtime_, options_};
   ClusterIdFilter cluster_filter_{options_};
+  DestinationFilter destination_filter_{options_};
   Timer disk_timer_;
   std::map<uint64_t, std::shared_ptr<Inbound>> connections_;
   uint64_t last_connection_id_ = 0;

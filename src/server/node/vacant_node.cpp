@@ -35,7 +35,8 @@ void VacantNode::handle_message(uint64_t connection_id, const proto::Message& me
   const std::shared_ptr<InboundConnection>& inbound = connections_.at(connection_id);
   const Requester requester(inbound, message.request_id());
   const proto::Credential& credential = inbound->connection->get_peer_credential();
-  if (cluster_filter_.refuse_message(message, *inbound->connection, requester) ||
+  if (destination_filter_.refuse_message(message, requester) ||
+      cluster_filter_.refuse_message(message, *inbound->connection, requester) ||
       exchange_cluster_map(options_, message, credential, requester) || message.has_raft() ||
       message.has_replica_hello()) {
     return;

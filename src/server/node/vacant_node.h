@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "server/node/cluster_id_filter.h"
+#include "server/node/destination_filter.h"
 #include "server/requester.h"
 #include "server/shard_node.h"
 
@@ -28,6 +29,7 @@ class VacantNode {
   Runtime& runtime_;
   ShardNodeOptions options_;
   ClusterIdFilter cluster_filter_{options_};
+  DestinationFilter destination_filter_{options_};
   std::map<uint64_t, std::shared_ptr<InboundConnection>> connections_;
   uint64_t last_connection_id_ = 0;
 };

@@ -57,6 +57,12 @@ void PackService::handle_replica_connection(ServerId server_id) {
   inventory_.restart_inventory(server_id);
 }
 
+void PackService::handle_moved_replica(ServerId server_id) {
+  context_.transport.close_connection(
+      server_id, {std::errc::connection_reset, "another process has the server's address"});
+  handle_replica_connection(server_id);
+}
+
 void PackService::remove_incomplete_servers(
     google::protobuf::RepeatedField<uint32_t>& server_ids) const {
   server_ids.erase(

@@ -26,6 +26,8 @@ class PackService {
 
   // Call it for each new connection from a replica, whose disk may have changed.
   void handle_replica_connection(ServerId server_id);
+  // The open connection to the replica may lead to a replaced machine.
+  void handle_moved_replica(ServerId server_id);
   // Removes the servers that may lack copies from the healthy `server_ids`.
   void remove_incomplete_servers(google::protobuf::RepeatedField<uint32_t>& server_ids) const;
   // Adds the state of the copies, and withholds the end of a move until they have moved too.

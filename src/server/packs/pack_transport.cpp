@@ -70,16 +70,20 @@ Connection& PackTransport::get_connection(ServerId server_id) {
                     : make_error(std::errc::io_error, "{}", message.failure().message()));
   };
   const auto on_closed = [this, server_id](const Error& error) {
-    suspect_server(server_id);
-    const auto calls = std::exchange(peers_[server_id].calls, {});
-    const auto connection = std::move(peers_[server_id].connection);
-    for (const auto& [request_id, call] : calls) {
-      call.on_done(tl::unexpected(error));
-    }
+    close_connection(server_id, error);
   };
   peer.connection->set_handlers({.on_message = on_message, .on_closed = on_closed});
-  node_.send_replica_hello(*peer.connection);
+  node_.send_replica_hello(server_id, *peer.connection);
   return *peer.connection;
+}
+
+void PackTransport::close_connection(ServerId server_id, const Error& error) {
+  suspect_server(server_id);
+  const auto calls = std::exchange(peers_[server_id].calls, {});
+  const auto connection = std::move(peers_[server_id].connection);
+  for (const auto& [request_id, call] : calls) {
+    call.on_done(tl::unexpected(error));
+  }
 }
 
 void PackTransport::finish_call(ServerId server_id, uint64_t request_id,

@@ -19,7 +19,7 @@ class PackTransport {
   struct Node {
     const ShardNodeOptions& options;
     PackHolder& holder;
-    std::function<void(Connection&)> send_replica_hello;
+    std::function<void(ServerId destination, Connection&)> send_replica_hello;
   };
 
   PackTransport(ShardContext& context, Node node) : context_(context), node_(std::move(node)) {}
@@ -30,6 +30,9 @@ class PackTransport {
                     PackCallback on_done);
   // The result can be sent once to each server.
   [[nodiscard]] std::shared_ptr<const proto::Message> make_message(proto::PackRequest request);
+
+  // Fails the running calls to the server. The next one connects again.
+  void close_connection(ServerId server_id, const Error& error);
 
   // A server is suspect for some seconds after an error or this call, unless it answers earlier.
   void suspect_server(ServerId server_id);

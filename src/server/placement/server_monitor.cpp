@@ -74,21 +74,26 @@ void ServerMonitor::connect_to_server(ServerId server_id) {
   MonitoredServer& server = servers_[server_id];
   server.connection = runtime_.connect(
       {.address = map_.server_addresses(static_cast<int>(server_id)), .service_id = kRootShardId});
-  server.connection->set_handlers({.on_message =
-                                       [this, &server, server_id](const proto::Message& message) {
-                                         if (message.has_server_report() &&
-                                             message.server_report().server_id() == server_id) {
-                                           server.report = message.server_report();
-                                           server.silence = {};
-                                           server.is_connected = true;
-                                           on_report_();
-                                         }
-                                       },
-                                   .on_closed =
-                                       [&server](const Error&) {
-                                         server.is_connected = false;
-                                         server.connection.reset();
-                                       }});
+  const auto close_connection = [&server] {
+    server.is_connected = false;
+    server.connection.reset();
+  };
+  const auto on_message = [=, this, &server](const proto::Message& message) {
+    if (!message.has_server_report()) {
+      return;
+    }
+    // The next connection resolves the host name again.
+    if (message.server_report().server_id() != server_id) {
+      close_connection();
+      return;
+    }
+    server.report = message.server_report();
+    server.silence = {};
+    server.is_connected = true;
+    on_report_();
+  };
+  server.connection->set_handlers(
+      {.on_message = on_message, .on_closed = [=](const Error&) { close_connection(); }});
 }
 
 }  // namespace epochfs::server
