@@ -24,6 +24,15 @@ sigset_t get_termination_signals() {
   return signals;
 }
 
+// The signals are blocked, and nothing accepts them until the storage is open.
+bool is_termination_signal_pending() {
+  const sigset_t termination_signals = get_termination_signals();
+  sigset_t signals;
+  CHECK(sigpending(&signals) == 0);
+  sigandset(&signals, &signals, &termination_signals);
+  return sigisemptyset(&signals) == 0;
+}
+
 void configure_process() {
   const sigset_t signals = get_termination_signals();
   CHECK(pthread_sigmask(SIG_BLOCK, &signals, nullptr) == 0);
@@ -111,7 +120,8 @@ Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& add
   sd_notify(0, "READY=1\nSTATUS=opening the storage");
   return Daemon{std::make_unique<storage::DiskMonitor>(
                     options.data_directory, disk_bytes, max_ballast_bytes,
-                    /*enforces_limit=*/role == proto::ROLE_SERVER && disk_bytes < free_bytes),
+                    /*enforces_limit=*/role == proto::ROLE_SERVER && disk_bytes < free_bytes,
+                    is_termination_signal_pending),
                 std::move(network), disk_bytes, std::move(metrics_server)};
 }
 

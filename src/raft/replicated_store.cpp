@@ -145,11 +145,14 @@ void ReplicatedStore::repair_interval(const storage::KeyInterval& interval,
                      .on_written = std::move(on_done)});
 }
 
-void ReplicatedStore::write_local_record(std::string_view key, std::string value) {
+void ReplicatedStore::write_local_record(std::string_view key, std::string value, bool is_flushed) {
   StoreWriter::Write write;
   proto::KeyValueWrite& record = *write.batch.add_writes();
   record.set_key(std::string(key));
   record.set_value(std::move(value));
+  if (is_flushed) {
+    write.on_written = [this] { flush_in_background([] {}); };
+  }
   writer_.add_write(std::move(write));
 }
 
@@ -173,6 +176,12 @@ void ReplicatedStore::begin_snapshot() {
 }
 
 void ReplicatedStore::apply_snapshot_chunk(const proto::RaftSnapshotChunk& chunk, Task on_applied) {
+  // A flush writes one table, whose compaction must fit in the disk's reserve.
+  unflushed_chunk_bytes_ += chunk.batch().ByteSizeLong();
+  if (unflushed_chunk_bytes_ >= context_.get_options().flush_interval_bytes) {
+    unflushed_chunk_bytes_ = 0;
+    on_applied = [this, on_flushed = std::move(on_applied)] { flush_in_background(on_flushed); };
+  }
   StoreWriter::Write write{.batch = chunk.batch(), .on_written = std::move(on_applied)};
   if (chunk.has_damaged_interval()) {
     PROBE("raft.snapshot_with_damage");

@@ -63,8 +63,9 @@ class ReplicatedStore {
   // `records` are the replicated ones of `interval` as of the submitted index.
   void repair_interval(const storage::KeyInterval& interval, proto::WriteBatch records,
                        Task on_done);
-  // `key` is below kFirstReplicatedKey. A repair may erase the record.
-  void write_local_record(std::string_view key, std::string value);
+  // `key` is below kFirstReplicatedKey. A repair may erase the record, and so may a crash unless
+  // `is_flushed`.
+  void write_local_record(std::string_view key, std::string value, bool is_flushed);
 
   // Whether the store is usable and its position is readable.
   [[nodiscard]] bool can_create_snapshot() const;
@@ -91,6 +92,7 @@ class ReplicatedStore {
   RaftContext& context_;
   storage::KeyValueStore& store_;
   uint64_t submitted_index_ = 0;
+  uint64_t unflushed_chunk_bytes_ = 0;
   Lifetime submitted_batches_;
   StoreWriter writer_;
 };

@@ -1,6 +1,7 @@
 #include "raft/store_scrubber.h"
 
 #include <algorithm>
+#include <bit>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -14,6 +15,8 @@ namespace {
 
 constexpr std::string_view kProgressKey("\0scrub", 6);
 constexpr uint64_t kStepsPerProgressRecord = 100;
+// A flush writes a table, so the interval doubles up to about five minutes.
+constexpr uint64_t kMaxProgressRecordsPerFlush = 32;
 constexpr uint64_t kUrgentRateFactor = 8;
 constexpr uint64_t kTicksPerSecond = std::chrono::seconds(1) / kRaftTickInterval;
 
@@ -92,6 +95,7 @@ void StoreScrubber::start_pass() {
   progress_.set_next_key(std::string(kFirstReplicatedKey));
   progress_.set_next_file_number(UINT64_MAX);
   progress_.clear_scrubbed_bytes();
+  step_count_ = 0;
 }
 
 void StoreScrubber::start_step(uint64_t limit_bytes) {
@@ -119,7 +123,11 @@ void StoreScrubber::finish_step(const Step& step) {
     store_.get_damage().set_needs_scrub(false);
   }
   if (step.next_key.empty() || ++step_count_ % kStepsPerProgressRecord == 0) {
-    store_.write_local_record(kProgressKey, serialize_message(progress_));
+    const uint64_t record_count = step_count_ / kStepsPerProgressRecord;
+    const bool is_flushed =
+        !step.next_key.empty() &&
+        (std::has_single_bit(record_count) || record_count % kMaxProgressRecordsPerFlush == 0);
+    store_.write_local_record(kProgressKey, serialize_message(progress_), is_flushed);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "storage/damage_file.h"
 
+#include <fcntl.h>
+
 #include <string>
 
 #include "storage/file.h"
@@ -14,9 +16,10 @@ Result<proto::DamageRecord> load_damage_record(const std::filesystem::path& path
   if (!exists) {
     return record;
   }
-  ASSIGN_OR_RETURN(const std::string content, read_file(path));
+  ASSIGN_OR_RETURN(const File file, File::open_path(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const uint64_t size_bytes, file.get_size());
   // Releases up to 0.3.0 write an empty file, and leave the damaged data in place.
-  if (content.empty()) {
+  if (size_bytes == 0) {
     record.set_needs_scrub(true);
     return record;
   }

@@ -30,9 +30,11 @@ uint64_t round_down(uint64_t value) {
 }  // namespace
 
 DiskMonitor::DiskMonitor(std::filesystem::path directory, uint64_t disk_bytes,
-                         uint64_t max_ballast_bytes, bool enforces_limit)
+                         uint64_t max_ballast_bytes, bool enforces_limit,
+                         std::function<bool()> is_stop_pending)
     : directory_(std::move(directory)),
       limit_bytes_(enforces_limit ? std::optional(disk_bytes) : std::nullopt),
+      is_stop_pending_(std::move(is_stop_pending)),
       ballast_bytes_(std::min(disk_bytes / 8, max_ballast_bytes)),
       min_free_bytes_(ballast_bytes_ / 2),
       scarcity_bytes_(std::min(disk_bytes / 2, 2 * kGiB)) {
@@ -61,7 +63,7 @@ void DiskMonitor::wait_for_space() {
     }
   }
   PROBE("storage.write_waits_for_space");
-  if (is_shutting_down_) {
+  if (is_shutting_down_ || is_stop_pending_()) {
     // Equivalent to a crash, from which the files recover.
     std::quick_exit(EXIT_SUCCESS);
   }

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -17,9 +18,10 @@ namespace epochfs::storage {
 class DiskMonitor {
  public:
   // `disk_bytes` is the space that the node may use in `directory`. With `enforces_limit`, the
-  // headroom also ends where the files in `directory` reach that amount.
+  // headroom also ends where the files in `directory` reach that amount. `is_stop_pending` reports
+  // a request to stop that precedes begin_shutdown, and must be thread-safe.
   DiskMonitor(std::filesystem::path directory, uint64_t disk_bytes, uint64_t max_ballast_bytes,
-              bool enforces_limit);
+              bool enforces_limit, std::function<bool()> is_stop_pending);
 
   // How much further data the node may promise to store. It is 0 while the ballast is released, and
   // is rounded down so that it changes rarely.
@@ -34,7 +36,7 @@ class DiskMonitor {
   [[nodiscard]] bool check_space_shortage();
 
   // Called by a writer that got ENOSPC, before it repeats the write. Releases the ballast, or
-  // blocks briefly if that is gone. After begin_shutdown it ends the process instead of blocking.
+  // blocks briefly if that is gone. A process that is to stop ends instead of blocking.
   void wait_for_space();
   void begin_shutdown() { is_shutting_down_ = true; }
 
@@ -46,6 +48,7 @@ class DiskMonitor {
 
   const std::filesystem::path directory_;
   const std::optional<uint64_t> limit_bytes_;
+  const std::function<bool()> is_stop_pending_;
   const uint64_t ballast_bytes_;
   const uint64_t min_free_bytes_;  // The ballast is released below this.
   const uint64_t scarcity_bytes_;

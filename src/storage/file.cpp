@@ -8,6 +8,8 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <chrono>
+#include <thread>
 #include <utility>
 
 namespace epochfs::storage {
@@ -140,6 +142,21 @@ Result<std::string> read_file(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const File file, File::open_path(path, O_RDONLY));
   ASSIGN_OR_RETURN(const uint64_t size_bytes, file.get_size());
   return file.read_range(0, size_bytes);
+}
+
+Result<std::string> read_file_with_retries(const std::filesystem::path& path) {
+  constexpr int kRetryCount = 4;
+  constexpr std::chrono::milliseconds kRetryDelay(500);
+  for (int retry_count = 0;; ++retry_count) {
+    Result<std::string> content = read_file(path);
+    if (content || content.error().code != std::errc::io_error) {
+      return content;
+    }
+    if (retry_count == kRetryCount) {
+      return make_error(kDamageErrorCode, "{}", content.error().message);
+    }
+    std::this_thread::sleep_for(kRetryDelay);
+  }
 }
 
 Result<void> sync_directory(const std::filesystem::path& path) {

@@ -61,6 +61,8 @@ class File {
 };
 
 [[nodiscard]] Result<std::string> read_file(const std::filesystem::path& path);
+// Fails with kDamageErrorCode if the read keeps failing with EIO for two seconds.
+[[nodiscard]] Result<std::string> read_file_with_retries(const std::filesystem::path& path);
 
 // Each of these makes its change durable, including the entry in the parent directory.
 [[nodiscard]] Result<void> sync_directory(const std::filesystem::path& path);

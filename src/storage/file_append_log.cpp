@@ -179,16 +179,22 @@ class FileAppendLog final : public AppendLog {
     }
     const File& file = read_segment_->file;
     const uint64_t offset = segment.get_file_offset(position);
-    const uint64_t frame_bytes =
-        std::min(peek_frame_bytes(get_or_abort(file.read_range(offset, kFrameHeaderBytes))),
-                 written_position_ - position);
-    std::string bytes = get_or_abort(file.read_range(offset, frame_bytes));
+    // The next start reads the segment again, and decides whether EIO is damage.
+    const auto read_bytes = [&](uint64_t size_bytes) {
+      Result<std::string> result = file.read_range(offset, size_bytes);
+      return !result && result.error().code == std::errc::io_error
+                 ? std::string()
+                 : get_or_abort(std::move(result));
+    };
+    std::string bytes = read_bytes(
+        std::min(peek_frame_bytes(read_bytes(kFrameHeaderBytes)), written_position_ - position));
     const std::optional<Frame> frame = decode_frame(segment, position, bytes);
     if (!frame || frame->type != FrameType::kRecord) {
       if (options_.on_damage) {
         options_.on_damage();
       }
-      return make_error(kDamageErrorCode, "checksum mismatch at position={} in directory={:?}",
+      return make_error(kDamageErrorCode,
+                        "checksum mismatch or read error at position={} in directory={:?}",
                         position, directory_.string());
     }
     bytes.erase(0, kFrameHeaderBytes);

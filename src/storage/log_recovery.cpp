@@ -1,7 +1,9 @@
 #include "storage/log_recovery.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <random>
 #include <set>
 #include <string>
@@ -11,6 +13,39 @@
 
 namespace epochfs::storage {
 namespace {
+
+constexpr uint64_t kPageBytes = 4096;
+
+struct SegmentContent {
+  std::string bytes;  // An unreadable page has zeros.
+  std::set<uint64_t> unreadable_page_indexes;
+
+  // Whether the invalid frame at `offset` is known to be so, and may thus be a torn write.
+  [[nodiscard]] bool is_frame_readable(uint64_t offset) const {
+    const auto page_index = unreadable_page_indexes.lower_bound(offset / kPageBytes);
+    return page_index == unreadable_page_indexes.end() ||
+           *page_index * kPageBytes >=
+               offset + peek_frame_bytes(std::string_view(bytes).substr(offset));
+  }
+};
+
+Result<SegmentContent> read_readable_pages(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const File file, File::open_path(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const uint64_t size_bytes, file.get_size());
+  SegmentContent content;
+  for (uint64_t offset = 0; offset < size_bytes; offset += kPageBytes) {
+    const Result<std::string> page = file.read_range(offset, kPageBytes);
+    if (page) {
+      content.bytes += *page;
+    } else if (page.error().code == std::errc::io_error) {
+      content.unreadable_page_indexes.insert(offset / kPageBytes);
+      content.bytes.resize(std::min(offset + kPageBytes, size_bytes));
+    } else {
+      return tl::unexpected(page.error());
+    }
+  }
+  return content;
+}
 
 Result<std::set<Position>> list_segments(const std::filesystem::path& directory) {
   std::set<Position> start_positions;
@@ -53,7 +88,7 @@ Result<VerifiedLog> verify_log(const std::filesystem::path& directory) {
   VerifiedLog log;
   for (const Position start_position : start_positions) {
     const std::filesystem::path path = get_segment_path(directory, start_position);
-    ASSIGN_OR_RETURN(const std::string content, read_file(path));
+    ASSIGN_OR_RETURN(const std::string content, read_file_with_retries(path));
     if (const Result<void> result = add_segment(start_position, content, log); !result) {
       return make_error(result.error().code, "log segment path={:?}: {}", path.string(),
                         result.error().message);
@@ -68,15 +103,20 @@ Result<void> copy_intact_log_suffix(const std::filesystem::path& directory,
   std::vector<std::string> records;
   Position end_position = 0;
   for (const Position start_position : start_positions) {
-    ASSIGN_OR_RETURN(const std::string content,
-                     read_file(get_segment_path(directory, start_position)));
-    const Result<Segment> segment = decode_segment_header(content);
+    ASSIGN_OR_RETURN(const SegmentContent content,
+                     read_readable_pages(get_segment_path(directory, start_position)));
+    const Result<Segment> segment = decode_segment_header(content.bytes);
     const bool has_header = segment && segment->start_position == start_position;
     if (!has_header || start_position != end_position) {
       records.clear();
     }
     if (has_header) {
-      end_position = salvage_segment(*segment, content, records);
+      end_position = salvage_segment(*segment, content.bytes, records);
+      // An unreadable end may have held synced records. Only an adjacent segment disproves that.
+      if (start_position == *start_positions.rbegin() &&
+          !content.is_frame_readable(segment->get_file_offset(end_position))) {
+        records.clear();
+      }
     }
   }
   std::random_device random;

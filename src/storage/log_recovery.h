@@ -13,7 +13,7 @@ struct VerifiedLog {
 };
 
 // Reads every segment in `directory` and changes nothing. Fails with kDamageErrorCode if synced
-// data is damaged or missing.
+// data is damaged or missing, or if a segment is unreadable.
 [[nodiscard]] Result<VerifiedLog> verify_log(const std::filesystem::path& directory);
 
 // Creates a log in `output_directory`, an absolute path that does not exist, with the records that

@@ -26,7 +26,11 @@ Result<bool> parse_record_file(const std::filesystem::path& path,
   if (!exists) {
     return false;
   }
-  ASSIGN_OR_RETURN(const std::string content, read_file(path));
+  const Result<std::string> result = read_file_with_retries(path);
+  if (!result && result.error().code == kDamageErrorCode) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(const std::string content, result);
   const std::string payload = content.substr(std::min(content.size(), sizeof(uint64_t)));
   return content.starts_with(compute_checksum(payload)) && record.ParseFromString(payload);
 }

@@ -41,7 +41,7 @@ std::string encode_format_file(std::string_view description) {
 }
 
 Result<void> verify_format(const Path& path, std::string_view expected_description) {
-  const Result<std::string> content = read_file(path);
+  const Result<std::string> content = read_file_with_retries(path);
   if (!content) {
     const bool is_missing = content.error().code == std::errc::no_such_file_or_directory;
     return make_error(is_missing ? kDamageErrorCode : content.error().code, "{}",

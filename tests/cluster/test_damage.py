@@ -152,3 +152,33 @@ def test_block_without_an_intact_copy_fails_only_its_own_reads(start_cluster):
     cluster.flush(1)
     wait_until(lambda: get_shard(cluster)["state"] == "healthy")
     assert list_defects(cluster) == []
+
+
+@pytest.mark.parametrize("final_bytes", [None, 0, 40, 5000])
+def test_small_file_keeps_its_lost_block(start_cluster, final_bytes):
+    cluster = restart_with_damage(
+        start_cluster,
+        lambda cluster, server_id: flip_bit(cluster, server_id, "store/*.blob", CONTENT),
+    )
+    path, remote_path = (mount / "large" for mount in cluster.mounts)
+
+    for size_bytes in (100, 2000, 40):
+        os.truncate(path, size_bytes)
+        path.chmod(0o600)
+        with pytest.raises(OSError) as error:
+            remote_path.read_bytes()
+        assert error.value.errno == errno.EIO
+    assert all("is damaged in the data" in defect for defect in list_defects(cluster))
+
+    if final_bytes is None:
+        path.unlink()
+    else:
+        final_content = b"x" * final_bytes
+        with path.open("r+b", buffering=0) as file:
+            file.write(final_content)
+            file.truncate()
+        assert remote_path.read_bytes() == final_content
+        os.truncate(path, len(final_content[:10]))
+        assert remote_path.read_bytes() == final_content[:10]
+    cluster.flush(0)
+    wait_until(lambda: not list_defects(cluster))

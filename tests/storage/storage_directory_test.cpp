@@ -1,3 +1,6 @@
+#include <thread>
+#include "storage/read_faults.h"
+
 #include "storage/storage_directory.h"
 
 #include <gmock/gmock.h>
@@ -182,6 +185,43 @@ TEST_F(StorageDirectoryTest, DamageFoundByALogReadIsReportedAndOnlyLaterRecordsR
   EXPECT_THAT(replay_payloads(directory->get_log()), ElementsAre("later"));
   EXPECT_EQ(directory->get_store().get_value("key"), "value");
   EXPECT_FALSE(list_files(path / "damaged", ".segment").empty());
+}
+
+TEST_F(StorageDirectoryTest, UnreadableLogSectorIsDamageAndOnlyLaterRecordsRemain) {
+  int damage_count = 0;
+  std::unique_ptr<StorageDirectory> directory = get_or_abort(
+      open_storage_directory(process, {.path = path, .on_damage = [&] { ++damage_count; }}));
+  const AppendLog::Position position = directory->get_log().append_record(block);
+  directory->get_log().append_record("later");
+  sync_log(directory->get_log());
+  add_read_fault(find_file(".segment"), block.size() / 2, ReadFault::kIoError);
+
+  EXPECT_EQ(directory->get_log().read_record(position).error().code, kDamageErrorCode);
+  EXPECT_EQ(damage_count, 1);
+  directory.reset();
+  directory = get_or_abort(open_directory());
+  clear_read_faults();
+  EXPECT_THAT(replay_payloads(directory->get_log()), ElementsAre("later"));
+  EXPECT_EQ(directory->get_store().get_value("key"), "value");
+}
+
+TEST_F(StorageDirectoryTest, UnreadableEndOfTheLogIsNoTornWrite) {
+  std::unique_ptr<StorageDirectory> directory = get_or_abort(open_directory());
+  const AppendLog::Position position = directory->get_log().append_record(block.substr(0, 5000));
+  sync_log(directory->get_log());
+  directory.reset();
+  add_read_fault(find_file(".segment"), position + 5000, ReadFault::kIoError);
+  expect_empty_with_old_files_kept(".segment");
+  clear_read_faults();
+}
+
+TEST_F(StorageDirectoryTest, ReadErrorOfTheLogThatEndsIsNoDamage) {
+  add_read_fault(find_file(".segment"), 0, ReadFault::kIoError);
+  const std::jthread thread([] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    clear_read_faults();
+  });
+  expect_original_content();
 }
 
 TEST_F(StorageDirectoryTest, TableOfALaterRocksDbIsRefusedAndKept) {

@@ -17,6 +17,7 @@
 #include "server/packs/pack_records.h"
 #include "server/participant/block_records.h"
 #include "server/participant/block_values.h"
+#include "server/participant/file_data.h"
 #include "server/participant/garbage_runs.h"
 #include "server/participant/part_cursor.h"
 #include "server/participant/record_format.h"
@@ -223,8 +224,7 @@ class RecordChecker {
     }
     ASSIGN_OR_RETURN(const proto::Object owner, read_object(inode_id));
     const uint64_t size_bytes = owner.status().size_bytes();
-    if (size_bytes <= kMaxInlineDataBytes ||
-        (block_index * kBlockBytes) + header.length_bytes > size_bytes) {
+    if (!has_blocks(owner) || (block_index * kBlockBytes) + header.length_bytes > size_bytes) {
       return make_defect("block_index={} is not part of a file of size_bytes={}", block_index,
                          size_bytes);
     }

@@ -11,6 +11,9 @@
 namespace epochfs::server {
 namespace {
 
+constexpr uint32_t kTruncationPatchFormatVersion = 4;
+constexpr uint32_t kKeptBlockFormatVersion = 5;
+
 // Returns the offset from which no old data survives. It is at most the old and the new size.
 uint64_t get_retained_bytes(const proto::Object& record, const proto::ObjectChange& change) {
   return std::min({record.status().size_bytes(), change.status().size_bytes(),
@@ -127,14 +130,21 @@ void measure_write(const ShardBlockStore& blocks, const proto::Object& record,
 }
 
 void resize_file(ShardBlockStore& blocks, proto::Object& record, const proto::ObjectChange& change,
-                 bool may_patch, UsageChange& usage) {
+                 uint32_t format_version, UsageChange& usage) {
   if (!has_blocks(record) && contains_block(change.punched_blocks(), 0)) {
     record.mutable_inline_data()->clear();
   }
-  const bool becomes_inline = change.status().size_bytes() <= kMaxInlineDataBytes;
+  const uint64_t retained_bytes = get_retained_bytes(record, change);
+  const bool is_small = change.status().size_bytes() <= kMaxInlineDataBytes;
+  const bool keeps_block =
+      is_small && has_blocks(record) && retained_bytes != 0 &&
+      (retained_bytes == record.status().size_bytes() ||
+       (format_version >= kKeptBlockFormatVersion && !blocks.is_readable(change.inode_id(), 0)));
+  const bool becomes_inline = is_small && !keeps_block;
   usage.removed +=
-      truncate_and_move_data(blocks, record, change.inode_id(), get_retained_bytes(record, change),
-                             becomes_inline, may_patch);
+      truncate_and_move_data(blocks, record, change.inode_id(), retained_bytes, becomes_inline,
+                             format_version >= kTruncationPatchFormatVersion);
+  record.set_keeps_first_block(keeps_block);
   if (becomes_inline) {
     const uint64_t length_bytes = record.inline_data().size();
     for (const proto::DataWrite& write : change.writes()) {

@@ -11,7 +11,7 @@
 namespace epochfs::server {
 
 [[nodiscard]] inline bool has_blocks(const proto::Object& record) {
-  return record.status().size_bytes() > kMaxInlineDataBytes;
+  return record.status().size_bytes() > kMaxInlineDataBytes || record.keeps_first_block();
 }
 
 // Returns the blocks that the truncation of `change` removes whole. The run is empty without one.
@@ -28,10 +28,10 @@ void measure_write(const ShardBlockStore& blocks, const proto::Object& record,
 
 // Applies the truncation, and moves the data to where the new size keeps it. It also applies the
 // punches if the old data is inline, and the writes if the new data is. Adds what
-// measure_truncation omits to `usage`. It may leave garbage. `may_patch` allows a patch that
-// truncates a damaged block, and requires format version 4.
+// measure_truncation omits to `usage`. It may leave garbage. From `format_version` 4 on, a patch
+// truncates a damaged block. From 5 on, a file with a damaged block does not become inline.
 void resize_file(ShardBlockStore& blocks, proto::Object& record, const proto::ObjectChange& change,
-                 bool may_patch, UsageChange& usage);
+                 uint32_t format_version, UsageChange& usage);
 
 // Appends the stored blocks in `range` to `reply`, and their size to `total_bytes`. Fails once that
 // exceeds kMaxReadBytes.

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "model/limits.h"
+#include "server/participant/file_data.h"
 #include "server/slice_limits.h"
 
 namespace epochfs::server {
@@ -75,7 +76,7 @@ Space OrphanCollector::destroy_object(InodeId inode_id, const proto::Object& rec
   set_orphan_state(inode_id, false);
   tables_.objects.erase_inode(inode_id);
   Space cost = get_record_cost(record);
-  if (record.status().size_bytes() > kMaxInlineDataBytes) {
+  if (has_blocks(record)) {
     cost += tables_.blocks.discard_file(inode_id, has_sliced_format(context_.get_cluster_map()));
   }
   return cost;

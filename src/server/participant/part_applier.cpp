@@ -26,6 +26,7 @@ class Slice {
         has_data_versions_(
             has_format_version(context.get_cluster_map(), kDataVersionFormatVersion)),
         has_format_4_(has_format_version(context.get_cluster_map(), 4)),
+        format_version_(get_format_version(context.get_cluster_map())),
         limits_(is_sliced_ ? limits : SliceLimits{}),
         start_bytes_(records_.get_pending_bytes()) {}
 
@@ -136,7 +137,7 @@ class Slice {
       record_.set_allocated_access(change.release_access());
     }
     if (record_.access().type() == proto::FILE_TYPE_REGULAR) {
-      resize_file(tables_.blocks, record_, change, has_format_4_, usage);
+      resize_file(tables_.blocks, record_, change, format_version_, usage);
     }
     record_.set_allocated_status(change.release_status());
     add_usage(usage);
@@ -188,6 +189,7 @@ class Slice {
   const bool is_sliced_;
   const bool has_data_versions_;
   const bool has_format_4_;
+  const uint32_t format_version_;
   const SliceLimits limits_;
   const uint64_t start_bytes_;
   uint64_t record_count_ = 0;

@@ -19,7 +19,8 @@ namespace epochfs::server {
 // The first field of the kShardState record.
 inline constexpr uint64_t kParticipantFormatVersion = 1;
 
-// The value is an Object with `access` and `status`, and with `inline_data` if is_stored_inline.
+// The value is an Object with `access` and `status`, and with `inline_data` if is_stored_inline
+// and not `keeps_first_block`.
 [[nodiscard]] std::string encode_inode_key(InodeId inode_id);
 [[nodiscard]] Result<void> decode_inode_record(std::string_view value, proto::Object& record);
 [[nodiscard]] bool is_stored_inline(proto::FileType type, uint64_t size_bytes);

@@ -200,14 +200,20 @@ void ShardBlockStore::mark_patched_block(InodeId inode_id, uint64_t block_index)
   records_.put_record(encode_pack_index_key(PackIndex::kPatchedBlock, {inode_id, block_index}), {});
 }
 
+bool ShardBlockStore::is_readable(InodeId inode_id, uint64_t block_index) const {
+  return garbage_.contains_block(inode_id, block_index) ||
+         merge_block(inode_id, block_index, read_header(inode_id, block_index),
+                     DamagePolicy::kReturnError)
+             .has_value();
+}
+
 bool ShardBlockStore::shorten_damaged_block(InodeId inode_id, uint64_t block_index,
                                             uint64_t length_bytes) {
-  StoredBlock stored{inode_id, block_index, read_header(inode_id, block_index)};
-  BlockHeader& header = stored.header;
-  if (garbage_.contains_block(inode_id, block_index) ||
-      merge_block(inode_id, block_index, header, DamagePolicy::kReturnError)) {
+  if (is_readable(inode_id, block_index)) {
     return false;
   }
+  StoredBlock stored{inode_id, block_index, read_header(inode_id, block_index)};
+  BlockHeader& header = stored.header;
   if (length_bytes < header.length_bytes) {
     PROBE("participant.damaged_block_shortened");
     header.length_bytes = length_bytes;

@@ -57,6 +57,8 @@ class ShardBlockStore {
   // another content by now, or a damaged patch.
   [[nodiscard]] bool merge_packed_block(InodeId inode_id, uint64_t block_index,
                                         const proto::PackReference& reference, std::string content);
+  // False if the block's content is damaged or packed.
+  [[nodiscard]] bool is_readable(InodeId inode_id, uint64_t block_index) const;
   // If the block's content is damaged or packed, shortens it to `length_bytes` with a patch and
   // returns true.
   [[nodiscard]] bool shorten_damaged_block(InodeId inode_id, uint64_t block_index,

@@ -156,10 +156,10 @@ Space ShardLedger::get_grantable_disk_space() const {
 }
 
 // The headroom allows for a second copy of the data in the log, which a reservation does not have.
-bool ShardLedger::fits_on_disk(const Waiter& waiter) const {
+bool ShardLedger::fits_on_disk(const Waiter& waiter, const Space& returned) const {
   const Space required = get_required_space(waiter);
-  return get_grantable_disk_space().covers(
-      required - Space{std::min(waiter.reservation_bytes, required.bytes) / 2});
+  return disk_limit_.get_grantable_space(accounts_.get_granted_space() - returned)
+      .covers(required - Space{std::min(waiter.reservation_bytes, required.bytes) / 2});
 }
 
 Space ShardLedger::get_obtainable_space() const {
@@ -237,7 +237,9 @@ void ShardLedger::enforce_disk_limit() {
       continue;
     }
     const uint64_t required_bytes = get_required_space(*waiter).bytes;
-    const bool is_freeing = disk_limit_.is_freeing_space();
+    // An expired session returns its grant when it is recovered or its mount reconnects.
+    const bool is_freeing =
+        disk_limit_.is_freeing_space() || fits_on_disk(*waiter, reclaimer_.get_expired_grants());
     const TimePoint full_deadline = now + DiskLimit::kShortageTimeout;
     const TimePoint deadline =
         is_freeing ? full_deadline : waiter->disk_deadline.value_or(full_deadline);
@@ -255,10 +257,13 @@ void ShardLedger::enforce_disk_limit() {
     disk_timer_.cancel();
     return;
   }
-  disk_timer_.start_once(*next_deadline - now, [this] { update_waiters(); });
-  if (!was_waiting) {
+  // Only a recall shows that a holder's session has expired meanwhile.
+  if (!was_waiting || now >= next_disk_recall_time_) {
+    next_disk_recall_time_ = now + SpaceReclaimer::kRecallTimeout;
     recall_all_grants();
   }
+  disk_timer_.start_once(std::min(*next_deadline, next_disk_recall_time_) - now,
+                         [this] { update_waiters(); });
 }
 
 // The participant updates the accounts in several calls, so waiters are served in a later task.

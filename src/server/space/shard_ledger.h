@@ -70,7 +70,8 @@ class ShardLedger final : public SpaceLedger {
   // What the waiter asks for beyond the required space.
   [[nodiscard]] Space get_speculative_space(const Waiter& waiter) const;
   [[nodiscard]] Space get_grantable_disk_space() const;
-  [[nodiscard]] bool fits_on_disk(const Waiter& waiter) const;
+  // `returned` is a part of the unused grants that does not count.
+  [[nodiscard]] bool fits_on_disk(const Waiter& waiter, const Space& returned = {}) const;
   [[nodiscard]] Space get_obtainable_space() const;
   [[nodiscard]] proto::OverdraftState get_overdraft_state() const;
   [[nodiscard]] bool has_excess_allowance() const;
@@ -104,6 +105,7 @@ class ShardLedger final : public SpaceLedger {
   Reclaimed round_target_ = Reclaimed::kNothing;
   Timer pool_timer_;
   Timer disk_timer_;
+  TimePoint next_disk_recall_time_;
   bool is_update_scheduled_ = false;
   Lifetime lifetime_;
 };

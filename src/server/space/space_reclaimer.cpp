@@ -117,8 +117,17 @@ void SpaceReclaimer::record_delivery(SessionId session_id, bool is_active) {
   if (is_new || !is_active || holder.charged_total != charged_total) {
     holder = {.charged_total = charged_total, .report_time = now};
   }
+  holder.is_expired = !is_active;
   holder.ignored_duration +=
       std::min(now - std::exchange(holder.report_time, now), kRecallInterval);
+}
+
+Space SpaceReclaimer::get_expired_grants() const {
+  Space unused;
+  for (const auto& [session_id, holder] : holders_) {
+    unused += holder.is_expired ? accounts_.get_grant(session_id).get_unused_space() : Space{};
+  }
+  return unused;
 }
 
 Space SpaceReclaimer::get_expected_space(const Request& request) const {

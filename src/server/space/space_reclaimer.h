@@ -41,6 +41,8 @@ class SpaceReclaimer {
   void record_flush(SessionId session_id, uint64_t flush_id);
   void set_erasure_pending(bool is_pending) { is_erasure_pending_ = is_pending; }
   void forget_holder(SessionId session_id);
+  // The unused grants of the sessions that had expired at their latest recall.
+  [[nodiscard]] Space get_expired_grants() const;
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
 
  private:
@@ -61,6 +63,7 @@ class SpaceReclaimer {
     Space charged_total;
     Duration ignored_duration{};  // Counts only while its coordinator reports it as active.
     TimePoint report_time;
+    bool is_expired = false;
   };
 
   void update_request(Request& request);
