@@ -1,13 +1,23 @@
 # Bug 3067: unreadable sector stops edge
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), in 0.4.0.
 
 ## Symptom
 
-An edge with one unreadable sector exits at every start, which blocks a dead mount's recovery.
+An edge with one unreadable sector in its log exited at every start, which blocked a dead mount's recovery. A server's log had the same bug.
+
+## Cause
+
+Only a checksum mismatch counted as damage.
+
+## Fix
+
+`EIO` from a segment, `FORMAT` or a record file is damage once it has lasted for two seconds. A read at run time restarts the process, whose start decides.
+A replica keeps the readable records after the sector. If the sector covers the end of the log, it keeps none, because synced records would look like a torn write.
 
 ## Tests
 
-`tests/reproducers/faults/unreadable_sector_stops_edge.py`
+`tests/reproducers/faults/unreadable_sector_stops_edge.py`.
+`StorageDirectoryTest` covers a sector in the middle and at the end, and an error that ends.

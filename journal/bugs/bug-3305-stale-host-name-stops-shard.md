@@ -1,23 +1,21 @@
 # Bug 3305: A host name that leads to another server for 3 s stops a shard for good
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), in 0.4.0.
 
-## The tester's report
+## Symptom
 
-`tests/reproducers/core/stale_host_name_stops_shard.py` (also with `--one-server`)
+After a host name had led to another server for 3 s, the shard had no leader for good, or one server stayed `down`.
 
-- **Symptom.** Long after the name service is right again, the shard has no leader and saves block: "wait for server 1. It runs, but the other servers cannot
-  reach it". With `--one-server`, that server stays `down` and the shard `degraded`.
-- **Promises.** F1, F2, M10 (no server is down, so the shard "continues once they have started").
-- **Trigger.** Host names in the cluster file, as in docs/deployment.md. Two servers restart with each other's IP address, and the name service lags. Or one record is
-  wrong for a moment while its server restarts.
-- **Runs.** 1 of 1 for each variant so far; both controls pass.
-- **Cause.** Nothing checks which server has accepted a connection. `RaftTransport::get_connection` keeps sending server 1's messages to server 2 over a healthy
-  connection, so it never resolves the name again. `ServerMonitor::connect_to_server` ignores the report with the wrong id, but keeps its connection too.
-- **Fix.** Name the destination in `ReplicaHello` and `ServerProbe`, and close the connection on a mismatch. Edges already have such a check.
+## Cause
+
+Nothing checked which server had accepted a connection. It stayed open, so the name was never resolved again.
+
+## Fix
+
+`ReplicaHello` names its destination, and another server closes the connection. That covers the connections for packs too. `ServerMonitor` closes a connection whose report has another id.
 
 ## Tests
 
-`tests/reproducers/core/stale_host_name_stops_shard.py`
+`tests/reproducers/core/stale_host_name_stops_shard.py`.

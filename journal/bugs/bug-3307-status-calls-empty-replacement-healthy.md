@@ -1,21 +1,31 @@
 # Bug 3307: `admin status` calls a replaced server healthy, although its new machine has copied nothing
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), in 0.4.0.
 
-## The tester's report
+## Symptom
 
-`tests/reproducers/operator/status_calls_empty_replacement_healthy.py`
+A server's host name moved to a new machine while the old one ran. The shard was `healthy` although the new machine stayed empty, so the operator replaced a majority.
 
-- **Symptom.** With the procedure of find 5 for servers, the shard is `healthy` in 10 of 10 polls, and the new machines' disks stay empty. The operator, who waits for
-  `healthy` as the manual says, replaces a majority. The data is then only on the machines that are about to be erased. After the third move no mount starts (1 run).
-- **Promises.** C5, M7, and the procedure behind D8 ("counts until `status` shows it as healthy").
-- **Runs.** 1 of 1 so far. The control stops each old server, and passes.
-- **Cause.** Peers keep their connections to the old machine, which answers. The new process's status requests arrive under the same `server_id`, but their replies go to the old one.
-  `FollowerProgress::record_process_id` sees the two process ids alternate ten times a second, and reports nothing.
-- **Fix.** When a peer's process id changes, reopen the connections to it. Count no member as healthy whose process id returns to an earlier one, and log that.
+## Cause
+
+The peers kept their connections to the old machine, which answered. Their replies to the new process went there too.
+
+## Fix
+
+- The receiver of a `ReplicaHello` answers with its process id. A message from another process of that server closes the connections, so the name is resolved again:
+  every 2 s for a process with an empty disk, otherwise once a minute. The connection for packs follows, and their inventory starts again.
+- While a process with an empty disk asks in vain, as when the name service lags, that member is not healthy.
+- The leader logs a second process, and `admin status` names it.
+
+A peer that has answered the new process sends nothing to the old one. The new process needs the answers of a quorum, so the change equals the loss of a disk.
 
 ## Tests
 
-`tests/reproducers/operator/status_calls_empty_replacement_healthy.py`
+`tests/reproducers/operator/status_calls_empty_replacement_healthy.py`.
+`RaftHealth.EmptyReplacementThatReceivesNothingMakesTheMemberUnhealthy`.
+
+## Cost
+
+An old machine of release 0.4.0 or earlier reports no process id. Its server then stays unhealthy, with that message, until the old machine stops.

@@ -15,6 +15,15 @@ Found by an independent tester (a model), in 0.4.0.
   every 25 s. Nothing reacts to bulk connections that make no progress. Compare 3057.
 - **Fix.** Let a mount whose bulk transfer stalls ask for a relay, and let a leader hand over when its entries reach no majority for 10 s.
 
+## Options
+
+None was built.
+
+- A relay does not help, because the follower's full-sized packets reach the leader no better.
+- The leader cannot hand over, because its successor needs the whole log. It would have to step down, yet it sees no stalled entry if the mount's batch never arrives.
+- `TCP_MAXSEG` on a new connection limits both directions, and would cure the cause. The connecting end cannot tell lost inbound packets from a paused peer, so a fallback
+  after each timeout would slow down connections after every pause. `net.ipv4.tcp_mtu_probing` does this properly, but has no socket option.
+
 ## Tests
 
 `tests/reproducers/core/leader_with_mtu_mismatch_stops_shard.py`

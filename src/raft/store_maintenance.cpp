@@ -14,6 +14,8 @@ namespace {
 constexpr uint64_t kHealthReportTicks = 10;
 // Lets the check that has found the damage finish, and limits the rate of restarts.
 constexpr uint64_t kRebuildDelayTicks = 10 * kHealthReportTicks;
+// Reads of all keys of a damaged interval wait, and its repair takes time in proportion to them.
+constexpr uint64_t kMaxIntervalRepairTicks = 5;
 constexpr uint64_t kErrorLogTicks = 10 * kHealthReportTicks;
 
 bool needs_replacement(const FollowerProgress& follower) {
@@ -130,7 +132,11 @@ proto::StoreHealth StoreMaintenance::get_health() const {
 
 void StoreMaintenance::report_impairment() {
   const storage::DamageRegistry& damage = store_.get_damage();
-  context_.set_store_impaired(damage.needs_replacement() || damage.lacks_required_key() ||
+  const bool has_wide_interval = !std::ranges::all_of(damage.get_intervals()->list_intervals(),
+                                                      &storage::KeyInterval::is_single_key);
+  wide_interval_tick_count_ = has_wide_interval ? wide_interval_tick_count_ + 1 : 0;
+  context_.set_store_impaired(wide_interval_tick_count_ > kMaxIntervalRepairTicks ||
+                              damage.needs_replacement() || damage.lacks_required_key() ||
                               damage.get_origin() == proto::STORE_ORIGIN_OLD_REPAIR ||
                               (damage.has_damage() && repairer_.is_waiting_for_peer()));
 }

@@ -44,6 +44,7 @@ class StoreMaintenance {
   StoreRepairer repairer_;
   RepairSource source_;
   uint64_t tick_count_ = 0;
+  uint64_t wide_interval_tick_count_ = 0;  // With a damaged interval of more than one key.
   uint64_t unaided_tick_count_ = 0;  // For which no follower could replace the leader's store.
   bool has_permit_ = false;          // For the store that is now being replaced.
   // The followers that already needed a permit when the latest urgent pass began.

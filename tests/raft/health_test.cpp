@@ -75,6 +75,14 @@ TEST_F(RaftHealth, LeaderWhoseLogHangsHandsOverOnce) {
   EXPECT_EQ(group.get_leader_term_count(), 2);
 }
 
+TEST_F(RaftHealth, GroupWhoseServersCannotStoreTheMapElectsALeader) {
+  for (const ServerId member_id : {0, 1, 2}) {
+    group.get_replica(member_id).set_placement_outdated(true);
+  }
+  group.crash_member(0);
+  EXPECT_TRUE(group.commit_batches(1));
+}
+
 TEST_F(RaftHealth, EmptyReplacementThatReceivesNothingMakesTheMemberUnhealthy) {
   run_duplicate(/*incarnation=*/0, 30);
   EXPECT_THAT(group.get_replica(0).get_healthy_member_ids(), ElementsAre(0, 2));
