@@ -32,6 +32,6 @@ the reply to a GETATTR, which `stat` still returns. A LOOKUP, LINK or listing ca
 Once a file has changed while it is cached through an `O_RDWR` descriptor, each `read` and `stat` of it sends a GETATTR. Before, each change lost
 its whole cache.
 
-Each `chmod`, `fsync` or move of a directory opens every such file. That shows in `inotify`, and breaks a write lease of `F_SETLEASE`.
+Each `chmod`, `fsync` or move of a directory opens every such file. That shows in `inotify`; see also [bug 3241](bug-3241-write-back-breaks-file-lease.md).
 
 Recalls and the kernel's own drops still lose pinned pages; see [bug 11](bug-011-direct-read-into-mapping.md).

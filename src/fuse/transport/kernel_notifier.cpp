@@ -1,15 +1,18 @@
 #include "fuse/transport/kernel_notifier.h"
 
+#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <linux/openat2.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <chrono>
 #include <csignal>
+#include <fstream>
 #include <memory>
 #include <utility>
 
@@ -40,6 +43,20 @@ constexpr Duration kRetryIntervalStep = 1us;
 bool send_inode_notification(const FuseChannel& channel, InodeId inode_id) {
   return send_inode_invalidation(fuse_session_fd(channel.get_session()),
                                  channel.get_node_id(inode_id), std::nullopt);
+}
+
+// Whether the file may have an F_SETLEASE, whose holder gets SIGIO at each open.
+bool may_have_file_lease(dev_t device_number, InodeId inode_id) {
+  const std::string file_text =
+      fmt::format(" {:02x}:{:02x}:{} ", major(device_number), minor(device_number), inode_id);
+  std::ifstream locks("/proc/locks");
+  for (std::string line; std::getline(locks, line);) {
+    if (absl::StrContains(line, file_text) &&
+        (absl::StrContains(line, " LEASE ") || absl::StrContains(line, " DELEG "))) {
+      return true;
+    }
+  }
+  return !locks.eof();
 }
 
 bool is_sleeping_in_notification(pid_t thread_id) {
@@ -106,6 +123,9 @@ void KernelNotifier::invalidate_pages(InodeId inode_id, std::vector<ByteRange> r
 // three flags, the kernel may skip pages. The first call can fail for an earlier error.
 void KernelNotifier::write_back_pages(InodeId inode_id, std::function<void(bool)> on_done) {
   submit_job([this, inode_id, on_done = std::move(on_done)]() -> Task {
+    if (may_have_file_lease(channel_.get_locator().get_device_number(), inode_id)) {
+      return std::bind_front(on_done, false);
+    }
     const FileDescriptor file = channel_.get_locator().open_file(
         inode_id, channel_.get_node_id(inode_id), O_RDONLY | O_NONBLOCK);
     const auto write_pages = [&] {
