@@ -118,4 +118,13 @@ void AncestorCheck::record_release(ShardId shard_id, uint64_t generation) {
   }
 }
 
+void AncestorCheck::record_commit(const proto::ChangeSet& part) {
+  if (!verified_ids_.empty() &&
+      std::ranges::any_of(part.objects(), [this](const proto::ObjectChange& change) {
+        return change.has_access() && verified_ids_.contains(change.inode_id());
+      })) {
+    verified_ids_.clear();
+  }
+}
+
 }  // namespace epochfs::server

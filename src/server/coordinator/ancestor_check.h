@@ -35,6 +35,8 @@ class AncestorCheck {
 
   void record_recall(ShardId shard_id, const proto::Recall& recall);
   void record_release(ShardId shard_id, uint64_t generation);
+  // The session's own batch can move a verified directory beneath unverified ones.
+  void record_commit(const proto::ChangeSet& part);
 
  private:
   void add_directory(InodeId directory_id);

@@ -312,6 +312,7 @@ void BatchCommitter::commit_parts() {
                                 session_.get_committed_sequence() + 1, last_sequence_, number});
   for (auto& [shard_id, part] : *parts_) {
     part.set_snapshot_number(number);
+    ancestor_check_.record_commit(part);
     outbox_.add_part(shard_id, std::move(part));
   }
   COUNT_METRIC("committed_batches_total", "Batches that this server committed as a coordinator.",
