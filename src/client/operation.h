@@ -182,6 +182,9 @@ class Operation {
   virtual Result<InodeView> get_access_attributes(InodeId inode_id) = 0;
   // Unlike get_attributes, it does not conflict with another client's changes within a directory.
   virtual Result<const proto::Access*> get_access(InodeId inode_id) = 0;
+  // Fails with EACCES unless the credential has `mask`, which combines R_OK, W_OK and X_OK. It may
+  // read and execute the same files.
+  virtual Result<void> authorize_access(InodeId /*inode_id*/, uint32_t /*mask*/) { return {}; }
   virtual Result<InodeView> look_up_entry(InodeId parent_id, std::string_view name) = 0;
   // Visits entries whose position is at least `first_position`, ascending, without "." and "..".
   // It may stop early, but visits none only at the end of the directory. The visitor may call

@@ -184,7 +184,11 @@ Result<void> CredentialRights::authorize_owner_update(const ObjectUpdate& update
   if (!is_owner(after)) {
     return make_error(kDenied, "user_id={} is not in the credential", after.user_id());
   }
-  if (before == nullptr && after.device_number() != 0) {
+  // Any user may create the character device 0:0, a whiteout. A mount before format version 5 also
+  // accepts that block device.
+  if (before == nullptr &&
+      (after.device_number() != 0 ||
+       (after.type() == proto::FILE_TYPE_BLOCK_DEVICE && credential_.enforces_group_denials()))) {
     return make_error(kDenied, "the credential may not create device_number={}",
                       after.device_number());
   }
@@ -213,14 +217,18 @@ Result<void> CredentialRights::authorize_non_owner_update(const ObjectUpdate& up
     return make_error(kDenied, "only user_id={} may change the mode or the group",
                       before.user_id());
   }
-  const bool is_sticky_directory = is_directory(before) && must_own_removed_child(before);
   return check_attributes_kept(before, after, [&](std::string_view name, bool) {
-    return !is_writable || is_sticky_directory || !(is_user_name(name) || name == kCapabilityName);
+    return !is_writable || is_sticky_directory(before) ||
+           !(is_user_name(name) || name == kCapabilityName);
   });
 }
 
 bool is_set_group_id_directory(const proto::Access& access) {
   return is_directory(access) && (access.mode() & S_ISGID) != 0;
+}
+
+bool is_sticky_directory(const proto::Access& access) {
+  return is_directory(access) && (access.mode() & S_ISVTX) != 0;
 }
 
 bool is_value_hidden(const proto::Access& access, std::string_view name) {

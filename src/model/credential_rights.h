@@ -66,6 +66,8 @@ class CredentialRights {
 // Whether objects created in `access` take its group.
 [[nodiscard]] bool is_set_group_id_directory(const proto::Access& access);
 
+[[nodiscard]] bool is_sticky_directory(const proto::Access& access);
+
 // Whether the servers withheld the value of the extended attribute `name`.
 [[nodiscard]] bool is_value_hidden(const proto::Access& access, std::string_view name);
 // Fails unless each withheld value in `changed` stands for a value of that size in `stored`.

@@ -194,6 +194,21 @@ TEST_F(ReachedObject, IsNotWritableByAModifiedClientBeneathAClosedAncestor) {
   EXPECT_EQ(owner.read_file("/a/file"), "before");
 }
 
+TEST_F(ReachedObject, IsNotWritableByAModifiedClientThatHasMovedItBeneathAnAncestor) {
+  commit_directory(0, "/source", 0777);
+  commit_directory(0, "/target", 0777);
+  commit_directory(1, "/source/a", 0777);
+  const InodeId file_id = commit_file(2, "/source/a/file", 0666);
+  TestClient& client = add_unchecked_user();
+  ASSERT_OK(client.write_file("/source/a/file", 0, "before"));
+  ASSERT_OK(client.flush_mutations());
+  ASSERT_OK(client.rename_path("/source/a", "/target/a"));
+  ASSERT_OK(client.flush_mutations());
+  ASSERT_OK(owner.set_attributes("/target", {.mode = 0700}));
+  ASSERT_OK(write_by_id(client, file_id, "after!"));
+  EXPECT_EQ(owner.read_file("/target/a/file"), "before");
+}
+
 // A mapping with stores that the next recall of their files writes back.
 class MappedPages final : public client::UpperCache {
  public:
@@ -293,6 +308,29 @@ TEST_F(StoreBeforeClosing, IsCommittedIfItRacesWithTheWriteBackOfAnotherFile) {
   ASSERT_TRUE(cluster.get_world().run_until([&] { return closing->has_value(); }));
   expect_store(first_id);
   expect_store(second_id);
+}
+
+TEST_F(StoreBeforeClosing, CannotDelayItForEverWithFurtherFiles) {
+  const InodeId directory_id = commit_directory(0, "/a", 0755);
+  std::vector<InodeId> file_ids;
+  for (int index = 0; index < 20; ++index) {
+    file_ids.push_back(commit_file(1, fmt::format("/a/{}", index), 0666));
+  }
+  for (const InodeId file_id : file_ids) {
+    ASSERT_OK(write_by_id(writer, file_id, "leased"));
+  }
+  // With this file, which no pass includes, each pass takes 500 ms.
+  pages.store_pages(writer, commit_file(2, "/other", 0666));
+  pages.store_pages(writer, file_ids.front());
+  const auto closing = owner.start_attempt([&](client::Operation& operation) {
+    return operation.set_attributes(directory_id, {.mode = 0700});
+  });
+  for (const InodeId file_id : file_ids) {
+    writer.start_attempt(
+        [=](client::Operation& operation) { return operation.reserve_pages(file_id, 0, 4096); });
+    cluster.run_for(200ms);
+  }
+  EXPECT_THAT(*closing, testing::Optional(Succeeds()));
 }
 
 TEST_F(StoreBeforeClosing, IsCommittedAfterTheRemovalOfItsLastReachableLink) {

@@ -232,17 +232,20 @@ void RecallHandler::apply_update(RecallIterator pending) {
 
 void RecallHandler::write_back_upper_cache(RecallIterator pending) {
   // The directory may be closed next. A later store must fault, which checks the ancestors.
-  const size_t earlier_file_count = pending->descendant_file_ids.size();
+  bool has_further_file = false;
   if (session_.is_restricted) {
     for (const InodeId file_id : list_reserved_files_beneath(session_.cache, pending->recall)) {
-      pending->descendant_file_ids.insert(file_id);
+      has_further_file |= pending->descendant_file_ids.insert(file_id).second &&
+                          !is_recalled(pending->recall, {file_id, kStatusPosition});
     }
   }
   // The write-back is repeated if a further such file was reserved during it.
-  if (!pending->write_back_ranges.empty() &&
-      pending->descendant_file_ids.size() == earlier_file_count) {
-    stop_using_leases(pending);
-    return;
+  if (!pending->write_back_ranges.empty()) {
+    if (!has_further_file) {
+      stop_using_leases(pending);
+      return;
+    }
+    pending->is_write_back_repeated = true;
   }
   std::vector<KeyRange> ranges = list_nonexclusive_ranges(pending->recall);
   for (const InodeId file_id : pending->descendant_file_ids) {
@@ -285,6 +288,12 @@ bool RecallHandler::is_writing_back(InodeId inode_id) const {
       return range.overlaps(make_object_range(inode_id));
     });
   });
+}
+
+// The write-back of a file can wait for a call that reserves its pages.
+bool RecallHandler::postpones_reservation(InodeId inode_id) const {
+  return std::ranges::any_of(recalls_, &PendingRecall::is_write_back_repeated) &&
+         !is_writing_back(inode_id);
 }
 
 bool RecallHandler::is_file_open(InodeId inode_id) const {
@@ -335,6 +344,9 @@ std::optional<proto::StatusSnapshot> RecallHandler::find_changing_directory(
 
 void RecallHandler::stop_using_leases(RecallIterator pending) {
   pending->write_back_ranges.clear();
+  if (std::exchange(pending->is_write_back_repeated, false)) {
+    session_.context.runtime.post_task(lifetime_.guard_callback(session_.retry_all_operations));
+  }
   pending->published_ranges = list_nonexclusive_ranges(pending->recall);
   keep_changing_statuses(*pending);
   const proto::Recall& recall = pending->recall;

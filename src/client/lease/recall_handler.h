@@ -54,6 +54,8 @@ class RecallHandler {
   void start_ready_recalls();
   // Whether a recall of the object is waiting for the write-back of the upper cache.
   [[nodiscard]] bool is_writing_back(InodeId inode_id) const;
+  // Whether the first reservation of the file's pages must wait, because it could starve a recall.
+  [[nodiscard]] bool postpones_reservation(InodeId inode_id) const;
   [[nodiscard]] std::optional<proto::UnansweredRecall> find_oldest_recall() const;
   [[nodiscard]] ActiveReads& get_active_reads() { return active_reads_; }
 
@@ -70,6 +72,7 @@ class RecallHandler {
     absl::btree_set<InodeId> descendant_file_ids;  // Written back because of their ancestors.
     TimePoint arrival_time;
     bool is_started = false;
+    bool is_write_back_repeated = false;  // No further file may be reserved meanwhile.
     bool is_invalidated = false;
     Sequence flush_sequence = 0;
     Sequence barrier_sequence = 0;  // The last change of `kept_status_ids` that the waiter sees.

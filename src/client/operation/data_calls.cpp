@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/probe.h"
 #include "client/cache/stored_length_query.h"
 #include "client/operation/mutation.h"
 #include "client/operation/operation_attempt.h"
@@ -93,6 +94,14 @@ Result<void> OperationAttempt::reserve_pages(InodeId inode_id, uint64_t offset,
   RETURN_IF_ERROR(gate_.check_nothing_discarded());
   ASSIGN_OR_RETURN(LeaseCheck check, begin_read());
   const Inode* cached = session_->cache.find_inode(inode_id);
+  const auto authorize = [rights = session_->rights](const proto::Access& access) {
+    return authorize_write(rights, access, rights.get_foreign_set_id_bits(access));
+  };
+  // A read continues after this error, and a denied lease among its needs would fail it.
+  if (cached != nullptr && cached->has_access &&
+      is_readable(session_->cache.get_mode({inode_id, kAccessPosition}))) {
+    RETURN_IF_ERROR(authorize(cached->access));
+  }
   // A write or truncation that removes privileges must not have to wait for a lease either.
   const bool is_access_changed = has_privileges(cached, S_ISUID | S_ISGID);
   if (cached != nullptr && cached->page_reservation) {
@@ -102,8 +111,12 @@ Result<void> OperationAttempt::reserve_pages(InodeId inode_id, uint64_t offset,
   }
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(Inode* const inode, get_regular_file(inode_id));
-  RETURN_IF_ERROR(authorize_write(session_->rights, inode->access,
-                                  session_->rights.get_foreign_set_id_bits(inode->access)));
+  RETURN_IF_ERROR(authorize(inode->access));
+  if (!inode->page_reservation && session_->recalls.postpones_reservation(inode_id)) {
+    PROBE("client.reservation_awaits_recall");
+    depends_on_other_clients_ = true;
+    return wait_for_retry();
+  }
 
   // Only a cached block has a known stored length.
   const bool is_in_file = offset < inode->status.size_bytes();

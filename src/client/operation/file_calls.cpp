@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include <array>
 #include <optional>
 #include <utility>
@@ -67,7 +69,9 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
     RETURN_IF_ERROR(wait_for_space(costs));
   }
 
-  if (changes.user_id || changes.group_id) {
+  // A watcher's kernel also uses its sticky bit without a request, to refuse a setxattr.
+  if (changes.user_id || changes.group_id ||
+      (is_sticky_directory(inode->access) && (changes.mode.value_or(S_ISVTX) & S_ISVTX) == 0)) {
     check.record_owner_or_path_change(*inode);
   }
   check.record_new_size(*inode, changes.size_bytes.value_or(inode->status.size_bytes()));

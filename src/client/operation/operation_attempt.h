@@ -62,6 +62,7 @@ class OperationAttempt final : public Operation {
   Result<InodeView> get_attributes(InodeId inode_id) override;
   Result<InodeView> get_access_attributes(InodeId inode_id) override;
   Result<const proto::Access*> get_access(InodeId inode_id) override;
+  Result<void> authorize_access(InodeId inode_id, uint32_t mask) override;
   Result<InodeView> look_up_entry(InodeId parent_id, std::string_view name) override;
   Result<void> list_entries(InodeId directory_id, uint64_t first_position,
                             const EntryVisitor& visitor) override;

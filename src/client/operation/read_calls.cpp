@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include <algorithm>
 #include <string>
 
@@ -112,6 +114,17 @@ Result<const proto::Access*> OperationAttempt::get_access(InodeId inode_id) {
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(const Inode* inode, get_inode(inode_id));
   return &inode->access;
+}
+
+Result<void> OperationAttempt::authorize_access(InodeId inode_id, uint32_t mask) {
+  ASSIGN_OR_RETURN(const proto::Access* access, get_access(inode_id));
+  if (((mask & (R_OK | X_OK)) != 0 && !session_->rights.may_read(*access)) ||
+      ((mask & W_OK) != 0 && !session_->rights.may_write(*access))) {
+    return make_error(std::errc::permission_denied,
+                      "mode={:o} of inode_id={} denies mask={:o} to the credential", access->mode(),
+                      inode_id, mask);
+  }
+  return {};
 }
 
 std::optional<InodeView> OperationAttempt::peek_attributes(InodeId inode_id) {

@@ -68,6 +68,7 @@ struct KernelInode {
   bool has_pages = false;            // It may have pages that no invalidation in progress covers.
   bool has_refused_pages = false;    // The client could not reserve some of its pages.
   bool lacks_space = false;          // The last such refusal was ENOSPC.
+  bool is_write_denied = false;      // The last answer was that the credential may not write it.
   bool has_recalled_name = false;
   bool may_lack_links = false;  // Its access key was recalled while it was open.
   bool may_be_mapped = false;   // It has had a page since it became mappable.

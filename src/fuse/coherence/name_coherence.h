@@ -49,6 +49,8 @@ class NameCoherence : CoherenceContext {
                      InodeId target_parent_id, std::string_view target_name, bool is_exchange);
   // Fails with ESTALE, which makes the kernel repeat the call. Succeeds if that restart is used up.
   Result<void> restart_truncating_open(Request& request, InodeId inode_id);
+  // Fails with ESTALE, unless the kernel has restarted the call already.
+  Result<void> restart_call_once(Request& request);
   Result<void> pass_fence(Request& request, InodeId directory_id);
   void raise_fence(InodeId directory_id);
   void lower_fence(InodeId directory_id);

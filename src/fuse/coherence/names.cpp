@@ -391,13 +391,21 @@ void NameCoherence::evict_unused_entries() {
 }
 
 Result<void> NameCoherence::restart_truncating_open(Request& request, InodeId inode_id) {
+  return restart_call_once(request).map_error([&](Error error) {
+    if (error.code == std::errc{ESTALE}) {
+      PROBE("fuse.truncating_open_restarted");
+      error.message = fmt::format("the open that truncates inode_id={} must restart", inode_id);
+    }
+    return error;
+  });
+}
+
+Result<void> NameCoherence::restart_call_once(Request& request) {
   ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
   if (!claim_restart(request, call.registers)) {
     return {};
   }
-  PROBE("fuse.truncating_open_restarted");
-  return make_error(std::errc{ESTALE}, "the open that truncates inode_id={} must restart",
-                    inode_id);
+  return make_error(std::errc{ESTALE}, "the call of thread_id={} must restart", request.thread_id);
 }
 
 void NameCoherence::record_restart(Request& request) {

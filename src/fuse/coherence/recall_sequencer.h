@@ -57,6 +57,10 @@ class RecallSequencer : CoherenceContext {
   [[nodiscard]] const std::list<Drain>& get_drains() const { return drains_; }
   // Reports the reply to a fill; see wait_for_starved_read.
   void record_read(InodeId inode_id);
+  // Returns the sequence at which the oldest incomplete invalidation has started.
+  [[nodiscard]] uint64_t get_first_invalidation_id() const {
+    return invalidations_.empty() ? UINT64_MAX : invalidations_.begin()->first;
+  }
   [[nodiscard]] bool is_invalidating(const KernelInode& inode) const {
     return invalidations_.contains(inode.invalidation_id);
   }

@@ -173,6 +173,11 @@ bool RecalledAncestors::record_request(InodeId directory_id, CallerId caller_id,
     return false;
   }
   Directory& directory = entry->second;
+  if (const Walk* walk = find_walk(caller_id);
+      walk != nullptr && walk->restart && arrival_sequence > walk->restart->request_sequence &&
+      directory.recall_sequence < walk->restart->applied_sequence) {
+    return false;
+  }
   if (arrival_sequence <= directory.recall_sequence) {
     uint64_t& sequence =
         directory.wait_sequences.try_emplace(caller_id, arrival_sequence).first->second;

@@ -46,7 +46,11 @@ class RecalledAncestors {
   struct Restart {
     std::string registers;
     std::vector<std::string> paths;
-    InodeId closed_id = 0;                      // The ancestor that caused the restart.
+    InodeId closed_id = 0;  // The ancestor that caused the restart.
+    // The kernel had applied the changes before this sequence, so no later walk has seen their
+    // former states. Those walks send the requests after `request_sequence`.
+    uint64_t applied_sequence = 0;
+    uint64_t request_sequence = 0;
     absl::flat_hash_set<InodeId> searched_ids;  // The parents of the caller's lookups since.
     absl::flat_hash_set<InodeId> found_ids;     // The directories that those have found.
   };

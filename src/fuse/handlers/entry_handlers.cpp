@@ -210,8 +210,20 @@ Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
   Coherence& coherence = get_adapter(request.handle).get_coherence();
   RETURN_IF_ERROR(
       coherence.get_replies().prepare_removal(request, operation, target.parent_id, target.name));
-  RETURN_IF_ERROR(
-      operation.rename_entry(source.parent_id, source.name, target.parent_id, target.name, mode));
+  if (Result<void> result = operation.rename_entry(source.parent_id, source.name, target.parent_id,
+                                                   target.name, mode);
+      !result) {
+    // After ENOENT the kernel would unhash the source. The restart fails earlier; see
+    // check_removed_directory.
+    if (result.error().code == std::errc::no_such_file_or_directory && !request.is_replayed &&
+        source.parent_id != target.parent_id) {
+      if (const Result<const proto::Access*> parent = operation.get_access(target.parent_id);
+          parent && (*parent)->parent_ids().empty()) {
+        RETURN_IF_ERROR(coherence.get_names().restart_call_once(request));
+      }
+    }
+    return result;
+  }
   request.reply_to_signal = [=, &coherence, &request] {
     coherence.get_names().record_rename(request, source.parent_id, source.name, target.parent_id,
                                         target.name, mode == client::RenameMode::kExchange);

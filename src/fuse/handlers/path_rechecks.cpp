@@ -102,7 +102,15 @@ Result<void> restart_walk(FuseRequest& request, const std::vector<ClosedAncestor
   }
   if (!result && result.error().code == std::errc{ESTALE}) {
     PROBE("fuse.closed_ancestor_restarted_call");
-    restart = RecalledAncestors::Restart{call.registers, paths, ancestors.front().ancestor_id};
+    // A local change is applied once its request has returned.
+    const RequestRunner& runner = get_adapter(request.handle).get_runner();
+    restart = RecalledAncestors::Restart{
+        .registers = call.registers,
+        .paths = paths,
+        .closed_id = ancestors.front().ancestor_id,
+        .applied_sequence = std::min({request.arrival_sequence, runner.get_first_held_sequence(),
+                                      coherence.get_recalls().get_first_invalidation_id()}),
+        .request_sequence = std::max(request.arrival_sequence, runner.get_last_held_sequence())};
   }
   return result;
 }
@@ -267,6 +275,11 @@ Result<void> recheck_open(FuseRequest& request, client::Operation& operation, In
                           uint32_t mask) {
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
   RETURN_IF_ERROR(check_changed_access(request, inode_id, *access, mask));
+  // Commands and the daemon open the root to reach the mount.
+  Coherence& coherence = get_coherence(request);
+  if (inode_id != coherence.get_root_id() && !coherence.get_requests().is_own_request(request)) {
+    RETURN_IF_ERROR(operation.authorize_access(inode_id, mask));
+  }
   ASSIGN_OR_RETURN(const std::vector<PassedAncestor> ancestors,
                    find_object_ancestors(request, operation, inode_id));
   return recheck_ancestors(request, operation, ancestors);

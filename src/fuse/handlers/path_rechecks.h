@@ -22,7 +22,8 @@ namespace epochfs::fuse {
 // if that has passed the ancestor, and with ESTALE if that is unknown.
 [[nodiscard]] Result<void> recheck_creation_path(FuseRequest& request, client::Operation& operation,
                                                  InodeId parent_id);
-// For an OPEN or OPENDIR. It also repeats the check of `mask` if the permissions have changed.
+// For an OPEN or OPENDIR. It also repeats the check of `mask` if the permissions have changed,
+// and applies it to the credential.
 [[nodiscard]] Result<void> recheck_open(FuseRequest& request, client::Operation& operation,
                                         InodeId inode_id, uint32_t mask);
 // They must precede the reply to a LOOKUP and to a GETATTR. The walk then uses the present

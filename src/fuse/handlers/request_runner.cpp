@@ -90,6 +90,12 @@ uint64_t RequestRunner::get_last_held_sequence() const {
   return last == held_requests_.rend() ? 0 : last->first;
 }
 
+uint64_t RequestRunner::get_first_held_sequence() const {
+  const auto first = std::ranges::find_if(
+      held_requests_, [](const auto& entry) { return !entry.second->is_cancelled_by_any_signal; });
+  return first == held_requests_.end() ? UINT64_MAX : first->first;
+}
+
 std::vector<pid_t> RequestRunner::list_filling_threads(uint64_t file_handle) const {
   std::vector<pid_t> thread_ids;
   for (const auto& [sequence, request] : held_requests_) {

@@ -81,6 +81,8 @@ class RequestRunner {
   void fail_requests_for_inodes(const absl::btree_set<InodeId>& inode_ids, std::errc code);
   // Returns the highest `arrival_sequence` of a held request that waits for no file lock, or 0.
   [[nodiscard]] uint64_t get_last_held_sequence() const;
+  // The lowest one, or UINT64_MAX.
+  [[nodiscard]] uint64_t get_first_held_sequence() const;
   // Returns the thread of each held page fill through the handle.
   [[nodiscard]] std::vector<pid_t> list_filling_threads(uint64_t file_handle) const;
 

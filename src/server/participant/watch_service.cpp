@@ -132,7 +132,9 @@ void WatchService::record_part(SessionId writer_id, const proto::ChangeSet& part
     if (const proto::Access& access = change.access();
         change.has_access() &&
         (access.user_id() != record.access().user_id() ||
-         access.group_id() != record.access().group_id() || may_be_renamed(watched_id, access))) {
+         access.group_id() != record.access().group_id() ||
+         (is_sticky_directory(record.access()) && !is_sticky_directory(access)) ||
+         may_be_renamed(watched_id, access))) {
       store_pending_update(proto::WatchUpdate::KIND_ACCESS);
     }
   }
