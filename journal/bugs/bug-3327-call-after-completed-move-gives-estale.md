@@ -1,6 +1,6 @@
 # Bug 3327: A plain `open` of a relative path gives `ESTALE` after a completed move, if the path contains the working directory's name
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), in 0.4.0.
 
@@ -13,6 +13,10 @@ Found by an independent tester (a model), in 0.4.0.
 - **Fix idea.** Check both in the first restart, or skip ancestors whose recall ended before the call began.
 
 **Addendum.** Find 5 and the local `chmod` of find 4 also show on 6.1 and 6.12 (one run each, no control there).
+
+## Fix
+
+That of bug 3320.
 
 ## Tests
 
