@@ -228,6 +228,15 @@ void NameCoherence::prepare_restart(InodeId parent_id, const SystemCall& call) {
   repeat_lookups(parent_id, call);
 }
 
+void NameCoherence::prepare_restart_after_move(Request& request, InodeId former_parent_id,
+                                               const SystemCall& call) {
+  if (!kernel_.is_own_thread(request.thread_id) &&
+      inodes_.find_inode(former_parent_id) != nullptr) {
+    claim_restart(request, call.registers);
+    prepare_restart(former_parent_id, call);
+  }
+}
+
 void NameCoherence::repeat_lookups(InodeId parent_id, const SystemCall& call) {
   kernel_.look_up_arguments(call, [=, this, lookup_count = moving_lookup_count_](bool is_stale) {
     if (!is_stale || lookup_count == moving_lookup_count_) {  // ESTALE can have other causes.

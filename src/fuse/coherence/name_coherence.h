@@ -51,6 +51,10 @@ class NameCoherence : CoherenceContext {
   Result<void> restart_truncating_open(Request& request, InodeId inode_id);
   // Fails with ESTALE, unless the kernel has restarted the call already.
   Result<void> restart_call_once(Request& request);
+  // Precedes an ESTALE because a directory on the path of `call` has left `former_parent_id`. The
+  // restart may find another moved directory there, whose dentry it could not move.
+  void prepare_restart_after_move(Request& request, InodeId former_parent_id,
+                                  const SystemCall& call);
   Result<void> pass_fence(Request& request, InodeId directory_id);
   void raise_fence(InodeId directory_id);
   void lower_fence(InodeId directory_id);

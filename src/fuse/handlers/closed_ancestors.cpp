@@ -134,6 +134,7 @@ Result<std::optional<ClosedAncestor>> find_closing_change(const FuseRequest& req
           is_moved_out_of_reach(request, operation, former.parent_id, access->parent_ids(0)));
       if (is_unreachable) {
         closed = ClosedAncestor{ancestor, /*is_moved=*/true};
+        closed->former_parent_id = former.parent_id;
       }
     }
   }
@@ -186,7 +187,7 @@ Result<std::optional<PassedAncestor>> find_departed_object(const FuseRequest& re
     if (is_departed) {
       recalled.track_callers(inode_id);
       if (recalled.record_request(inode_id, get_caller_id(request), request.arrival_sequence)) {
-        return PassedAncestor{inode_id, inode_id, /*is_target=*/true};
+        return PassedAncestor{inode_id, inode_id, /*is_target=*/true, former.parent_id};
       }
       break;
     }

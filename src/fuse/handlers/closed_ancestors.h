@@ -14,6 +14,7 @@ struct PassedAncestor {
   InodeId ancestor_id = 0;
   InodeId directory_id = 0;
   bool is_target = false;  // Both ids are instead that of the object; see find_departed_object.
+  InodeId former_parent_id = 0;  // Set once it is known to have left that directory.
 };
 
 // One whose change may have ended the caller's right to pass it.

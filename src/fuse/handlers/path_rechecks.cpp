@@ -25,6 +25,11 @@ Coherence& get_coherence(const FuseRequest& request) {
   return get_adapter(request.handle).get_coherence();
 }
 
+bool is_kernel_directory(const FuseRequest& request, InodeId inode_id) {
+  const KernelInode* inode = get_coherence(request).get_inodes().find_inode(inode_id);
+  return inode != nullptr && inode->is_directory;
+}
+
 Names split_path(const std::string& path) {
   Names names = absl::StrSplit(path, '/', absl::SkipEmpty());
   std::erase(names, ".");
@@ -102,6 +107,12 @@ Result<void> restart_walk(FuseRequest& request, const std::vector<ClosedAncestor
   }
   if (!result && result.error().code == std::errc{ESTALE}) {
     PROBE("fuse.closed_ancestor_restarted_call");
+    const auto moved = std::ranges::find_if(ancestors, [&](const ClosedAncestor& closed) {
+      return closed.former_parent_id != 0 && is_kernel_directory(request, closed.ancestor_id);
+    });
+    if (moved != ancestors.end() && !paths.empty()) {
+      coherence.get_names().prepare_restart_after_move(request, moved->former_parent_id, call);
+    }
     // A local change is applied once its request has returned.
     const RequestRunner& runner = get_adapter(request.handle).get_runner();
     restart = RecalledAncestors::Restart{
@@ -127,11 +138,6 @@ bool was_searchable_during_wait(const FuseRequest& request, const PassedAncestor
       [&](const RecalledAncestors::FormerState& former) {
         return request.caller.check_access(former.make_access(nullptr), X_OK).has_value();
       });
-}
-
-bool is_kernel_directory(const FuseRequest& request, InodeId inode_id) {
-  const KernelInode* inode = get_coherence(request).get_inodes().find_inode(inode_id);
-  return inode != nullptr && inode->is_directory;
 }
 
 // Returns those of `ancestors` for which the request on `inode_id` may fail with ESTALE.
