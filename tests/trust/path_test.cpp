@@ -312,9 +312,9 @@ TEST_F(StoreBeforeClosing, IsCommittedIfItRacesWithTheWriteBackOfAnotherFile) {
 
 TEST_F(StoreBeforeClosing, CannotDelayItForEverWithFurtherFiles) {
   const InodeId directory_id = commit_directory(0, "/a", 0755);
-  std::vector<InodeId> file_ids;
-  for (int index = 0; index < 20; ++index) {
-    file_ids.push_back(commit_file(1, fmt::format("/a/{}", index), 0666));
+  std::vector<InodeId> file_ids(20);
+  for (size_t index = 0; index < file_ids.size(); ++index) {
+    file_ids[index] = commit_file(1, fmt::format("/a/{}", index), 0666);
   }
   for (const InodeId file_id : file_ids) {
     ASSERT_OK(write_by_id(writer, file_id, "leased"));
