@@ -281,9 +281,12 @@ Result<void> recheck_open(FuseRequest& request, client::Operation& operation, In
                           uint32_t mask) {
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
   RETURN_IF_ERROR(check_changed_access(request, inode_id, *access, mask));
-  // Commands and the daemon open the root to reach the mount.
-  Coherence& coherence = get_coherence(request);
-  if (inode_id != coherence.get_root_id() && !coherence.get_requests().is_own_request(request)) {
+  // Commands open the root to reach the daemon, which opens any mount point to reach an inode.
+  if (inode_id != get_coherence(request).get_root_id() &&
+      !get_adapter(request.handle)
+           .get_channel()
+           .get_locator()
+           .is_opening_mount(request.thread_id)) {
     RETURN_IF_ERROR(operation.authorize_access(inode_id, mask));
   }
   ASSIGN_OR_RETURN(const std::vector<PassedAncestor> ancestors,
