@@ -17,14 +17,14 @@ A cached append at an outdated size was refused with `EINTR` if any other thread
 
 A `read` begins with a GETATTR, which waits for such an append. So the daemon inspects the first fill of each thread, and refuses the append only in these cases:
 
-- Another thread has filled a page from a page fault, a splice or an unknown call.
+- Another thread has filled a page from a page fault, a splice or an unknown call, through a handle that is still open.
 - The caller maps the file.
 - Another thread has read the file, it has a further `O_RDWR` handle, and the write is not known to be shorter than a page. A page that the write fills completely is valid before
   its WRITE, so a mapping could store to it without any fill.
 
 ## Tests
 
-`tests/reproducers/programs/fdopen_log_loses_records.py`
+`tests/reproducers/programs/fdopen_log_loses_records.py`, also with `--spliced`
 
 ## Cost
 

@@ -137,3 +137,20 @@ def test_series_of_small_writes_does_not_starve_a_reader(directories, access_mod
             pool.submit(read_until_sizes_differ).result(TIMEOUT_SECONDS)
         finally:
             writer.kill()
+
+
+@pytest.mark.parametrize("flags", [0, os.O_APPEND])
+def test_direct_descriptor_writes_through_the_page_cache_after_fcntl(directories, flags):
+    """As dd does for a last block that is incomplete."""
+    block = mmap.mmap(-1, mmap.PAGESIZE)
+    descriptor = os.open(directories[0] / "file", os.O_WRONLY | os.O_CREAT | os.O_DIRECT | flags)
+    with open(descriptor, "wb", buffering=0) as file:
+        file.write(block)
+        fcntl.fcntl(file, fcntl.F_SETFL, flags)
+        file.write(b"tail")
+        with open(directories[1] / "file", "r+b") as remote_file:
+            assert remote_file.read() == block[:] + b"tail"
+            os.pwrite(remote_file.fileno(), b"T", len(block))
+        file.write(b"!")
+    for directory in directories:
+        assert (directory / "file").read_bytes() == block[:] + b"Tail!"

@@ -168,7 +168,8 @@ Result<bool> WriteCoherence::prepare_announced_write(Request& request, client::O
   // completely is valid before its WRITE, so another handle could also store to it without a fill.
   const bool may_expose_copy =
       request.needs_current_offset ||
-      state.ungated_thread_id.value_or(request.thread_id) != request.thread_id ||
+      std::ranges::any_of(state.ungated_thread_ids,
+                          [&](const auto& entry) { return entry.second != request.thread_id; }) ||
       (may_have_readers && !request.is_short_write && inode.mappable_count > 1);
   if (request.may_be_misplaced && may_expose_copy) {
     PROBE("fuse.append_refused");
@@ -205,7 +206,9 @@ Result<void> WriteCoherence::classify_fill(Request& fill) {
     return {};
   }
   AppendState& state = append_states_[fill.file_id];
-  if (state.ungated_thread_id == 0 || state.ungated_thread_id == fill.thread_id ||
+  const auto handle = state.ungated_thread_ids.find(fill.file_handle);
+  const bool is_ungated = handle != state.ungated_thread_ids.end();
+  if ((is_ungated && (handle->second == 0 || handle->second == fill.thread_id)) ||
       state.gated_thread_ids.contains(fill.thread_id)) {
     return {};
   }
@@ -214,7 +217,7 @@ Result<void> WriteCoherence::classify_fill(Request& fill) {
     return requests_.poll_request(fill);
   }
   if (!call.is_read || !call.has_buffer || call.source_id.value_or(fill.file_id) != fill.file_id) {
-    state.ungated_thread_id = state.ungated_thread_id ? 0 : fill.thread_id;
+    state.ungated_thread_ids[fill.file_handle] = is_ungated ? 0 : fill.thread_id;
     return {};
   }
   if (state.gated_thread_ids.size() == kMaxThreadCount) {
@@ -222,6 +225,13 @@ Result<void> WriteCoherence::classify_fill(Request& fill) {
   }
   state.gated_thread_ids.insert(fill.thread_id);
   return {};
+}
+
+// A mapping keeps its handle open.
+void WriteCoherence::forget_filling_handle(InodeId inode_id, uint64_t file_handle) {
+  if (const auto state = append_states_.find(inode_id); state != append_states_.end()) {
+    state->second.ungated_thread_ids.erase(file_handle);
+  }
 }
 
 // The call may copy its data over that of another client, below the kernel's size. New reads wait

@@ -67,6 +67,7 @@ class WriteCoherence : CoherenceContext {
   [[nodiscard]] std::errc take_refusal(InodeId inode_id, pid_t thread_id);
   // Must succeed before a fill is answered. Records whether its thread reads with a GETATTR.
   Result<void> classify_fill(Request& fill);
+  void forget_filling_handle(InodeId inode_id, uint64_t file_handle);
   void record_reader(const Request& request, InodeId inode_id);
   void record_announcement(const Request& request, InodeId inode_id, uint64_t size_bytes,
                            bool is_misplaced = false);
@@ -107,8 +108,8 @@ class WriteCoherence : CoherenceContext {
   struct AppendState {
     uint32_t cached_handle_count = 0;  // The mappable handles that write through the page cache.
     std::optional<pid_t> reader_thread_id;  // Of all fills so far, or 0 for several.
-    // The same for the threads that may use pages without a GETATTR, as a fault or a splice does.
-    std::optional<pid_t> ungated_thread_id;
+    // The same for each handle whose pages may be used without a GETATTR, by a fault or a splice.
+    absl::flat_hash_map<uint64_t, pid_t> ungated_thread_ids;
     absl::btree_set<pid_t> gated_thread_ids;  // Their first fill came from a read.
     uint64_t raise_sequence = 0;  // Of the last raise_size, until the inode's lock has been free.
     std::vector<pid_t> informed_thread_ids;     // They were in another call after that raise_size.
