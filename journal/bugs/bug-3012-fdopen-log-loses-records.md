@@ -15,12 +15,11 @@ A cached append at an outdated size was refused with `EINTR` if any other thread
 
 ## Fix
 
-A `read` begins with a GETATTR, which waits for such an append. So the daemon inspects the first fill of each thread, and refuses the append only in these cases:
+A `read` begins with a GETATTR, which waits for such an append. So the daemon inspects the thread of each fill, and refuses the append only in these cases:
 
-- Another thread has filled a page from a page fault, a splice or an unknown call, through a handle that is still open.
+- Another thread has filled a page from a page fault or an unknown call, or from a splice through a handle that is still open.
 - The caller maps the file.
-- Another thread has read the file, it has a further `O_RDWR` handle, and the write is not known to be shorter than a page. A page that the write fills completely is valid before
-  its WRITE, so a mapping could store to it without any fill.
+- Another thread has read the file, and it has a further `O_RDWR` handle that has not appended. A mapping of that handle may so far have used only the pages of those reads.
 
 ## Tests
 
@@ -28,9 +27,14 @@ A `read` begins with a GETATTR, which waits for such an append. So the daemon in
 
 ## Cost
 
-The first fill of each thread waits for one inspection, while the file has an `O_RDWR` handle.
+While a file has an `O_RDWR` handle, each fill waits for an inspection on another thread, until a page fault has been seen.
+
+## Failed attempt
+
+The first version inspected only the first fill of each thread. A reviewer (a model) found that a thread could read and then map the file, and a record was lost.
+`unidentified_append_beside_store_overwrites_records.py --32-bit --short` and `PageCacheRace.AMappingOfAThreadThatHasAlsoReadDoesNotShowAMisplacedAppend` cover that.
+It also exempted writes below a page from the third case, which let the first store of another process reach the copy.
 
 ## What remains
 
-Those cases are the limit of [bug 66](bug-066-cached-append-at-old-offset.md). A thread that has so far only used `read`, or pages that others filled, and first calls
-`sendfile` or faults during such an append, can see its record at the old end.
+Those cases are the limit of [bug 66](bug-066-cached-append-at-old-offset.md). See also [bug 3222](bug-3222-first-fault-shows-misplaced-append.md).

@@ -193,6 +193,8 @@ class PageCacheRace : public testing::TestWithParam<int> {
   }
 
   void check_load_beside_truncations(CallInterface interface);
+  void check_preempted_extension(CallInterface interface);
+  bool is_misplaced_append_visible(bool has_faulted, bool has_own_handle);
 
   // Reads while the truncating thread has received its reply and has not applied it.
   void check_read_during_truncation() {
@@ -333,20 +335,100 @@ TEST_P(PageCacheRace, AnExtensionZeroesNoDataWhileItsPageJobWaitsForAStarvedThre
   EXPECT_EQ(remote_.read_file("/d/new").value(), "cb");
 }
 
-TEST_P(PageCacheRace, APreemptedExtensionZeroesNoDataOfAnotherMount) {
+void PageCacheRace::check_preempted_extension(CallInterface interface) {
   extend_on_other_mount();
   start_thread(0ms, [&](Thread& thread) {
+    thread.interface = interface;
+    thread.system_call = fmt::format("{} 0 0 0 0 0", SYS_ftruncate);
     thread.scheduling_delay = kSchedulingDelay;
-    // The call is unknown, so it is refused once if it could be an append at the outdated size.
-    if (const Result<void> result = truncate_file(file_, 3); !result) {
-      ASSERT_THAT(result, FailsWith(std::errc::interrupted));
-      get_scheduler().sleep_for(1ms);
-      ASSERT_OK(truncate_file(file_, 3));
-    }
+    ASSERT_OK(truncate_file(file_, 3));
   });
   start_thread(1ms, [&](Thread&) { store_byte(0, 'c'); });
   join_threads();
   EXPECT_EQ(remote_.read_file("/d/file").value(), "cbb");
+}
+
+TEST_P(PageCacheRace, APreemptedExtensionZeroesNoDataOfAnotherMount) {
+  check_preempted_extension(CallInterface::kNative);
+}
+
+TEST_P(PageCacheRace, APreemptedExtensionThroughIoUringZeroesNoDataOfAnotherMount) {
+  check_preempted_extension(CallInterface::kIoUring);
+}
+
+// It could be an append at the outdated size.
+TEST_P(PageCacheRace, AnUnidentifiedCallIsRefusedBesideAMapping) {
+  extend_on_other_mount();
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = kSchedulingDelay;
+    EXPECT_THAT(truncate_file(file_, 3), FailsWith(std::errc::interrupted));
+  });
+  start_thread(1ms, [&](Thread&) { store_byte(0, 'c'); });
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file").value(), "cbb");
+}
+
+// Returns whether a mapping has shown an append at the old end of the file. Its thread has earlier
+// filled a page for a read.
+bool PageCacheRace::is_misplaced_append_visible(bool has_faulted, bool has_own_handle) {
+  const std::string read_text = fmt::format("{} 0 0 0 0 0", SYS_read);
+  bool is_prepared = false;
+  bool is_admitted = false;
+  bool is_appended = false;
+  bool is_visible = false;
+  start_thread(0ms, [&](Thread& thread) {
+    ASSERT_OK(write_file(file_, 2 * kPageBytes, "a"));
+    const File own_file =
+        has_own_handle ? open_file(mount_.get_machine(), "d/file", O_RDWR).value() : file_;
+    thread.system_call = read_text;
+    ASSERT_OK(read_file(file_, 0, 1));
+    thread.system_call = "-1 1 1";  // A page fault.
+    if (has_faulted) {
+      invalidate_pages(file_.get_inode(), kAllPageIndexes);
+      EXPECT_EQ(load_byte(2 * kPageBytes), 'a');
+    }
+    is_prepared = true;
+    get_scheduler().wait_until("admission", [&] { return is_appended || is_admitted; });
+    const PagePointer page = access_mapping(file_, 2, /*is_store=*/false).value();
+    get_scheduler().wait_until("copy", [&] {
+      is_visible |= page->data[1] == 'c' && page->reader_ids.contains(file_.mapping_id);
+      return is_appended;
+    });
+  });
+  EXPECT_TRUE(cluster_.get_world().run_until([&] { return is_prepared; }, 5s));
+  // The append takes its offset before the other mount's write, and its GETXATTR follows that.
+  bool is_extended = false;
+  start_thread(0ms, [&](Thread& thread) {
+    thread.before_announcement = [&] {
+      get_scheduler().wait_until("extension", [&] { return is_extended; });
+    };
+    thread.before_copy = [&] {
+      is_admitted = true;
+      get_scheduler().sleep_for(kSchedulingDelay);
+    };
+    file_.handle->info.flags |= O_APPEND;
+    std::ignore = write_file(file_, 0, "c");
+    is_appended = true;
+  });
+  cluster_.run_for(1ms);
+  EXPECT_THAT(remote_.write_file("/d/file", (2 * kPageBytes) + 1, "b"), Succeeds());
+  is_extended = true;
+  start_thread(0ms, [](Thread&) {});  // Makes the scheduler check its conditions.
+  join_threads();
+  return is_visible;
+}
+
+TEST_P(PageCacheRace, AMappingOfAThreadThatHasAlsoReadDoesNotShowAMisplacedAppend) {
+  EXPECT_FALSE(is_misplaced_append_visible(/*has_faulted=*/true, /*has_own_handle=*/false));
+}
+
+TEST_P(PageCacheRace, TheFirstPageFaultBesideAnotherHandleDoesNotShowAMisplacedAppend) {
+  EXPECT_FALSE(is_misplaced_append_visible(/*has_faulted=*/false, /*has_own_handle=*/true));
+}
+
+// Shows bug 3222, and therefore fails.
+TEST_P(PageCacheRace, DISABLED_TheFirstPageFaultDoesNotShowAMisplacedAppend) {
+  EXPECT_FALSE(is_misplaced_append_visible(/*has_faulted=*/false, /*has_own_handle=*/false));
 }
 
 TEST_P(PageCacheRace, AWriteBackDuringAnExtendingWriteIsNotCroppedAtAnOutdatedSize) {
@@ -1084,6 +1166,9 @@ TEST_P(PageCacheRace, ARecallAdmitsAFillOnWhichTheHolderOfTheInodeLockSleeps) {
 }
 
 TEST_P(PageCacheRace, AFillOfAFileWithoutCachedWritersScansNoThreads) {
+  if (GetParam() < kDirectMappingsVersion) {
+    GTEST_SKIP() << "each mappable handle of this kernel writes through the page cache";
+  }
   start_thread(0ms, [&](Thread&) {
     unmap_file(file_);
     file_ = open_file(mount_.get_machine(), "d/file", O_RDWR | O_APPEND).value();

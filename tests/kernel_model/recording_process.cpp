@@ -268,6 +268,9 @@ void RecordingProcess::rename_path(const std::string& source_path, const std::st
 std::optional<Descriptor> RecordingProcess::open_descriptor(const std::string& path, int flags) {
   Call call = start_call(SYS_openat, fmt::format("open {} flags={:o}", path, flags), flags);
   const Instant start = call.start;
+  if ((flags & O_TRUNC) != 0) {
+    state_.resizing_mounts.emplace(0, call.mount_index);
+  }
   Result<File> result = open_file(machine_, path, flags);
   call.inode_id = result ? result->get_inode().id : 0;
   const Register entry = find_entry(path);
@@ -326,6 +329,7 @@ bool RecordingProcess::truncate_descriptor(Descriptor& descriptor, uint64_t cell
   Call call =
       start_call(SYS_ftruncate, fmt::format("truncate to {} cells", cell_count), descriptor);
   record_truncation(call, cell_count);
+  state_.resizing_mounts.emplace(call.inode_id, call.mount_index);
   Result<void> result = truncate_file(descriptor.file, cell_count * kCellBytes);
   descriptor.has_changed_file |= result.has_value();
   return finish_call(std::move(call), result, {}, &descriptor);
@@ -347,6 +351,16 @@ bool RecordingProcess::read_cells(const Descriptor& descriptor, const CellRange&
     }
   }
   return finish_call(std::move(call), result, {}, &descriptor);
+}
+
+// Whether another mount has started a call that can change the size of the file of `call`, or a
+// fault may have discarded such a change.
+bool RecordingProcess::may_be_resized(const Call& call) const {
+  return mount_.has_failed_since(0) ||
+         std::ranges::any_of(state_.resizing_mounts, [&](const auto& entry) {
+           return (entry.first == call.inode_id || entry.first == 0) &&
+                  entry.second != call.mount_index;
+         });
 }
 
 bool RecordingProcess::write_cells(Descriptor& descriptor, const CellRange& range) {
@@ -372,6 +386,7 @@ bool RecordingProcess::write_cells(Descriptor& descriptor, const CellRange& rang
   for (uint64_t index = 0; index < end_index; ++index) {
     call.writes.push_back({{Kind::kExistence, call.inode_id, index}, 1});
   }
+  state_.resizing_mounts.emplace(call.inode_id, call.mount_index);
   const uint64_t no_space_count = get_probe_counter("client.no_space");
   uint64_t written_bytes = 0;
   Result<void> result =
@@ -381,9 +396,10 @@ bool RecordingProcess::write_cells(Descriptor& descriptor, const CellRange& rang
   descriptor.has_changed_file |= result.has_value();
   // These errors refuse a write that may append, before it has any effect.
   if (const Thread& thread = machine_.scheduler.get_current_thread();
-      thread.interface == CallInterface::kIoUring && thread.signal != Signal::kFatal &&
-      !is_append && written_bytes == 0 && mount_.is_running() &&
-      (get_error(result) == EINTR || !mount_.has_failed_since(call.start))) {
+      thread.interface == CallInterface::kIoUring && !is_append && !result && written_bytes == 0 &&
+      mount_.is_running() && may_be_resized(call) &&
+      (get_error(result) == EINTR ? thread.signal != Signal::kFatal
+                                  : !mount_.has_failed_since(call.start))) {
     return finish_call(std::move(call), result, {EINTR, ESTALE}, &descriptor);
   }
   return finish_call(std::move(call), result, {}, &descriptor);

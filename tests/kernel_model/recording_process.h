@@ -18,6 +18,8 @@ namespace epochfs::kernel_model {
 struct SharedState {
   History history;
   std::map<std::string, InodeId> fixed_ids{{"", kRootInodeId}};  // Objects that never move.
+  std::set<std::pair<InodeId, uint32_t>>
+      resizing_mounts;  // By file, or 0 for an open with O_TRUNC.
   uint64_t last_value = 0;
   uint64_t append_count = 0;
   bool may_lack_space = false;
@@ -78,6 +80,7 @@ class RecordingProcess {
   bool run_under_lock(const Descriptor& descriptor, const std::function<bool()>& section);
 
  private:
+  [[nodiscard]] bool may_be_resized(const Call& call) const;
   [[nodiscard]] Register find_entry(std::string_view path) const;
   [[nodiscard]] Call start_call(int64_t number, std::string_view description, int flags = 0);
   [[nodiscard]] Call start_call(int64_t number, std::string_view name,

@@ -100,7 +100,6 @@ Result<void> WriteCoherence::classify_announcement(Request& request, InodeId ino
 void WriteCoherence::record_announcing_call(Request& request, InodeId inode_id,
                                             const SystemCall& call) {
   request.data_change = request.data_change.value_or(call.data_change);
-  request.is_short_write = call.write_bytes != 0 && call.write_bytes < options_.page_bytes;
   if (call.is_write) {
     resizes_.record_lock_holder(request, inode_id);
   } else if (call.data_change == DataChange::kUnknown) {
@@ -164,13 +163,18 @@ Result<bool> WriteCoherence::prepare_announced_write(Request& request, client::O
   if (request.holds_inode_lock) {
     state.raise_sequence = 0;
   }
-  // exclude_readers stops only the reads that begin with a GETATTR. A page that the call fills
-  // completely is valid before its WRITE, so another handle could also store to it without a fill.
+  // exclude_readers stops only the reads that begin with a GETATTR. A mapping may so far have used
+  // the pages of those reads, so each further handle that is not known to append may store.
+  const bool has_appended = std::ranges::any_of(state.appending_thread_ids, [&](const auto& entry) {
+    return entry.second == request.thread_id;
+  });
+  const bool may_have_storing_handle =
+      inode.mappable_count > state.appending_thread_ids.size() + (has_appended ? 0 : 1);
   const bool may_expose_copy =
       request.needs_current_offset ||
       std::ranges::any_of(state.ungated_thread_ids,
                           [&](const auto& entry) { return entry.second != request.thread_id; }) ||
-      (may_have_readers && !request.is_short_write && inode.mappable_count > 1);
+      (may_have_readers && may_have_storing_handle);
   if (request.may_be_misplaced && may_expose_copy) {
     PROBE("fuse.append_refused");
     refuse_announced_write(request, inode_id, std::errc::interrupted);
@@ -198,39 +202,57 @@ void WriteCoherence::record_reader(const Request& request, InodeId inode_id) {
 }
 
 // The thread of a read-ahead sleeps only once it needs a page, and may be in another call by then.
+// So after a thread has filled a page for a read, only a fault or a splice counts against it. The
+// fill waits for its sleep only in a file that another client resizes.
 Result<void> WriteCoherence::classify_fill(Request& fill) {
   constexpr uint8_t kMaxInspectionCount = 250;
   constexpr size_t kMaxThreadCount = 256;
   const KernelInode* inode = inodes_.find_inode(fill.file_id);
-  if (inode == nullptr || inode->mappable_count == 0) {
+  if (inode == nullptr || inode->mappable_count == 0 ||
+      fill.inspection_count == kMaxInspectionCount) {
     return {};
   }
   AppendState& state = append_states_[fill.file_id];
-  const auto handle = state.ungated_thread_ids.find(fill.file_handle);
-  const bool is_ungated = handle != state.ungated_thread_ids.end();
-  if ((is_ungated && (handle->second == 0 || handle->second == fill.thread_id)) ||
-      state.gated_thread_ids.contains(fill.thread_id)) {
+  if (const auto mapper = state.ungated_thread_ids.find(0);
+      mapper != state.ungated_thread_ids.end() &&
+      (mapper->second == 0 || mapper->second == fill.thread_id)) {
     return {};
   }
   ASSIGN_OR_RETURN(const SystemCall call, requests_.inspect_thread(fill, fill.thread_id));
-  if (call.kind == SystemCallKind::kRunning && ++fill.inspection_count < kMaxInspectionCount) {
+  const bool has_read = state.gated_thread_ids.contains(fill.thread_id);
+  if (call.kind == SystemCallKind::kRunning && (!has_read || state.has_raised_size) &&
+      ++fill.inspection_count < kMaxInspectionCount) {
     return requests_.poll_request(fill);
   }
-  if (!call.is_read || !call.has_buffer || call.source_id.value_or(fill.file_id) != fill.file_id) {
-    state.ungated_thread_ids[fill.file_handle] = is_ungated ? 0 : fill.thread_id;
-    return {};
+  fill.inspection_count = kMaxInspectionCount;
+  const bool is_page_fault =
+      call.is_faulting || parse_call_registers(call.registers).value_or(CallRegisters{}).number < 0;
+  if (call.is_read && call.has_buffer && call.source_id.value_or(fill.file_id) == fill.file_id) {
+    if (!has_read && state.gated_thread_ids.size() == kMaxThreadCount) {
+      state.gated_thread_ids.erase(state.gated_thread_ids.begin());
+    }
+    state.gated_thread_ids.insert(fill.thread_id);
+  } else if (const bool is_splice = call.is_read && !call.has_buffer;
+             !has_read || is_page_fault || is_splice) {
+    pid_t& thread_id =
+        state.ungated_thread_ids.try_emplace(is_splice ? fill.file_handle : 0, fill.thread_id)
+            .first->second;
+    thread_id = thread_id == fill.thread_id ? thread_id : 0;
   }
-  if (state.gated_thread_ids.size() == kMaxThreadCount) {
-    state.gated_thread_ids.erase(state.gated_thread_ids.begin());
-  }
-  state.gated_thread_ids.insert(fill.thread_id);
   return {};
 }
 
-// A mapping keeps its handle open.
-void WriteCoherence::forget_filling_handle(InodeId inode_id, uint64_t file_handle) {
+void WriteCoherence::record_appending_handle(const Request& write, uint64_t file_handle) {
+  if (const KernelInode* inode = inodes_.find_inode(write.file_id);
+      inode != nullptr && inode->mappable_count != 0) {
+    append_states_[write.file_id].appending_thread_ids[file_handle] = write.thread_id;
+  }
+}
+
+void WriteCoherence::forget_handle(InodeId inode_id, uint64_t file_handle) {
   if (const auto state = append_states_.find(inode_id); state != append_states_.end()) {
     state->second.ungated_thread_ids.erase(file_handle);
+    state->second.appending_thread_ids.erase(file_handle);
   }
 }
 
@@ -334,6 +356,7 @@ void WriteCoherence::record_raised_size(InodeId inode_id) {
   }
   AppendState& state = append_states_[inode_id];
   state.raise_sequence = requests_.allocate_sequence();
+  state.has_raised_size = true;
   state.informed_thread_ids.clear();
   kernel_.pass_inode_lock(inode_id, [this, inode_id, sequence = state.raise_sequence] {
     if (const auto current = append_states_.find(inode_id);

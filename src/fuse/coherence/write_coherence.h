@@ -67,7 +67,9 @@ class WriteCoherence : CoherenceContext {
   [[nodiscard]] std::errc take_refusal(InodeId inode_id, pid_t thread_id);
   // Must succeed before a fill is answered. Records whether its thread reads with a GETATTR.
   Result<void> classify_fill(Request& fill);
-  void forget_filling_handle(InodeId inode_id, uint64_t file_handle);
+  // Reports a WRITE with O_APPEND through a mappable handle.
+  void record_appending_handle(const Request& write, uint64_t file_handle);
+  void forget_handle(InodeId inode_id, uint64_t file_handle);
   void record_reader(const Request& request, InodeId inode_id);
   void record_announcement(const Request& request, InodeId inode_id, uint64_t size_bytes,
                            bool is_misplaced = false);
@@ -108,10 +110,13 @@ class WriteCoherence : CoherenceContext {
   struct AppendState {
     uint32_t cached_handle_count = 0;  // The mappable handles that write through the page cache.
     std::optional<pid_t> reader_thread_id;  // Of all fills so far, or 0 for several.
-    // The same for each handle whose pages may be used without a GETATTR, by a fault or a splice.
+    // The same for the fills that no GETATTR precedes: those of splices by open handle, and those
+    // of page faults and unknown calls under the key 0.
     absl::flat_hash_map<uint64_t, pid_t> ungated_thread_ids;
-    absl::btree_set<pid_t> gated_thread_ids;  // Their first fill came from a read.
-    uint64_t raise_sequence = 0;  // Of the last raise_size, until the inode's lock has been free.
+    absl::btree_set<pid_t> gated_thread_ids;  // They have filled a page for a read.
+    absl::flat_hash_map<uint64_t, pid_t> appending_thread_ids;  // The last one of each handle.
+    bool has_raised_size = false;  // It stays set after `raise_sequence` is cleared.
+    uint64_t raise_sequence = 0;   // Of the last raise_size, until the inode's lock has been free.
     std::vector<pid_t> informed_thread_ids;     // They were in another call after that raise_size.
     absl::btree_set<pid_t> reading_thread_ids;  // They may be in a cached read; see record_reader.
     bool has_size_waiter = false;  // A misplaced append has delayed the refresh of the size.

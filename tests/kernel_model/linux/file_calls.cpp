@@ -402,6 +402,9 @@ Result<void> write_file(const File& file, uint64_t offset, std::string_view data
     Thread& thread = inode.machine.scheduler.get_current_thread();
     const std::string registers =
         fmt::format("{} 0 0 {:x} {:x} 0", thread.write_call_number, data.size(), offset);
+    if (thread.before_announcement) {
+      thread.before_announcement();
+    }
     ASSIGN_OR_RETURN(const bool is_unannounced, remove_privileges(file, registers));
     inode.has_unannounced_write = is_unannounced;
     const std::string previous_call = thread.system_call;
@@ -413,6 +416,9 @@ Result<void> write_file(const File& file, uint64_t offset, std::string_view data
     thread.is_clearing_gap = false;
     thread.system_call = previous_call;
     inode.is_size_unstable = inode.get_size_bytes() < offset + data.size();
+    if (thread.before_copy) {
+      thread.before_copy();
+    }
     while (result && written_bytes < data.size()) {
       result = write_through_pages(file, offset + written_bytes, data.substr(written_bytes),
                                    written_bytes);

@@ -39,6 +39,9 @@ struct Thread {
   Signal signal = Signal::kNone;
   // If nonzero, the thread is preempted wherever possible, and stays runnable for this long.
   Duration scheduling_delay{};
+  // Optional. They run in a cached write, once it has taken its offset and once it is admitted.
+  Task before_announcement;
+  Task before_copy;
 
   // What /proc shows.
   uint64_t start_ticks = 0;  // It grows when the thread stands for a successor with its id.

@@ -27,6 +27,7 @@ IORING_OP_TIMEOUT = 11
 IOSQE_IO_HARDLINK = 8
 DELAY_NANOSECONDS = 200_000_000
 RECORD_COUNT = 60
+MAX_REPETITION_COUNT = 50
 
 
 def format_record(mount_index, record_index):
@@ -55,8 +56,9 @@ def append_by_io_uring(descriptor):
     for index in range(RECORD_COUNT):
         record = bytearray(format_record(0, index))
         result = submit_append(ring, descriptor, record, starts_worker=index == 0)
-        while result == -errno.ESTALE:  # docs/posix.md lists that error.
-            result = submit_append(ring, descriptor, record, starts_worker=False)
+        for _ in range(MAX_REPETITION_COUNT):
+            if result == -errno.ESTALE:  # docs/posix.md lists that error.
+                result = submit_append(ring, descriptor, record, starts_worker=False)
         assert result == len(record)
         time.sleep(0.01)
 
