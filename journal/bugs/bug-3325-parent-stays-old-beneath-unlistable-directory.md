@@ -1,6 +1,6 @@
 # Bug 3325: On a restricted mount, `rm ../output` deletes the file in the old parent
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), in 0.4.0.
 
@@ -11,6 +11,14 @@ Found by an independent tester (a model), in 0.4.0.
 - Cause (read): `find_current_name` (src/fuse/coherence/watched_paths.cpp) needs a listing, which is denied. `follow_missed_move` then lets the walk continue with the old dentry.
 - Fix: move the dentry to a temporary name beneath the new parent, or fail the walk with `ESTALE`.
 
+## Fix
+
+If the credential may not list the new parent, the daemon moves the dentry there under a temporary name. The next lookup of the real name moves it again. See [bug 3035](bug-3035-parent-path-deletes-file-in-old-parent.md) for a move that fails.
+
 ## Tests
 
 `tests/reproducers/history/parent_stays_old_beneath_unlistable_directory.py`
+
+## Cost
+
+Until that lookup, `getcwd` shows the temporary name instead of the old path.

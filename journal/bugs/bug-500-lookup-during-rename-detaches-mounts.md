@@ -26,6 +26,8 @@ The mounts are still detached by a hidden caller, by a call such as `rmdir`, `mk
 that has already restarted or repeats one that did, and by a lookup that arrives while the dentry is moving. They are also detached if the daemon
 cannot read their mount table or reach the new path.
 
+Since [bug 3036](bug-3036-realpath-during-remote-rename-detaches-mounts.md), most of those calls fail with `EINTR` instead.
+
 ## Tests
 
 `tests/reproducers/programs/lookup_during_remote_rename_detaches_mounts.py` passes. All cases of

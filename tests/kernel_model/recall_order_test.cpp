@@ -40,7 +40,9 @@ class BlockedKernel final : public Kernel {
   void read_arguments(const SystemCall&, PathListCallback) override {}
   void look_up_arguments(const SystemCall&, std::function<void(bool)>) override {}
   void run_inspection(Task, Task) override {}
-  [[nodiscard]] std::set<std::string> list_mount_point_names() const override { return {}; }
+  [[nodiscard]] std::set<std::filesystem::path> list_mount_point_paths() const override {
+    return {};
+  }
   [[nodiscard]] bool has_direct_mappings() const override { return false; }
   [[nodiscard]] bool is_own_thread(pid_t) const override { return false; }
   [[nodiscard]] bool is_opening_file(pid_t) const override { return false; }

@@ -48,7 +48,9 @@ class RecordingKernel final : public Kernel {
   void read_arguments(const SystemCall&, PathListCallback) override {}
   void run_inspection(Task work, Task) override { inspections.push_back(std::move(work)); }
   void look_up_arguments(const SystemCall&, std::function<void(bool)>) override {}
-  [[nodiscard]] std::set<std::string> list_mount_point_names() const override { return {}; }
+  [[nodiscard]] std::set<std::filesystem::path> list_mount_point_paths() const override {
+    return {};
+  }
   [[nodiscard]] bool has_direct_mappings() const override { return false; }
   [[nodiscard]] bool is_own_thread(pid_t thread_id) const override {
     return thread_id == kDaemonThreadId;

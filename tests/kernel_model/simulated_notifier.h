@@ -43,7 +43,9 @@ class SimulatedNotifier final : public fuse::Kernel {
   void look_up_arguments(const fuse::SystemCall& call, std::function<void(bool)> on_done) override;
   void run_inspection(Task work, Task on_done) override;
 
-  [[nodiscard]] std::set<std::string> list_mount_point_names() const override { return {}; }
+  [[nodiscard]] std::set<std::filesystem::path> list_mount_point_paths() const override {
+    return {};
+  }
   [[nodiscard]] bool has_direct_mappings() const override;
   [[nodiscard]] bool is_own_thread(pid_t thread_id) const override;
   [[nodiscard]] bool is_opening_file(pid_t thread_id) const override;

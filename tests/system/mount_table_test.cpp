@@ -33,7 +33,8 @@ TEST(MountTable, FindsTheInnermostMountByWholeComponents) {
 TEST(MountTable, OmitsTheNamesOfMountPointsInOtherFileSystems) {
   const std::vector<MountEntry> table =
       parse_mount_table(std::string(kTable) + "32 9 0:41 / /unknown_parent rw - tmpfs tmpfs rw\n");
-  EXPECT_EQ(find_mount_point_names(table), (std::set<std::string>{"", "tmp", "unknown_parent"}));
+  EXPECT_EQ(find_mount_point_paths(table),
+            (std::set<std::filesystem::path>{"/", "/tmp", "/unknown_parent"}));
 }
 
 TEST(MountTable, FollowsSymlinksOnlyOutsideOfEpochfs) {

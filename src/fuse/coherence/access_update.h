@@ -24,13 +24,17 @@ struct AccessUpdate : Request {
   Task on_done;        // Null once it has been scheduled.
   TimePoint deadline;  // `on_done` runs then even if the update is incomplete.
   std::map<std::pair<InodeId, InodeId>, NameSearch> name_searches;  // By parent and child.
-  std::string last_path;                                            // The daemon has looked it up.
+  // Stand in for the names that the credential may not list, by parent and child.
+  std::map<std::pair<InodeId, InodeId>, std::string> temporary_names;
+  std::string last_path;                     // The daemon has looked it up.
   std::optional<TimePoint> walk_start_time;  // While the daemon looks up a path.
   std::vector<InodeId> displaced_ids;        // See displace_directory.
   size_t restored_count = 0;                 // Those of them whose own update has started.
   std::vector<InodeId> old_path_ids;         // The directory and its ancestors before the update.
   std::optional<std::string> departed_path;  // Set once its node id is revoked.
   bool is_path_current = false;
+  bool has_ended = false;
+  int64_t blocked_poll_count = 0;  // Consecutive polls of its walk while no request was held.
 };
 
 }  // namespace epochfs::fuse

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <filesystem>
 #include <functional>
 #include <optional>
 #include <set>
@@ -155,9 +156,9 @@ class Kernel {
   // Runs `work` on another thread. It may use the memory of a caller, and so wait for a page fault.
   virtual void run_inspection(Task work, Task on_done) = 0;
 
-  // Returns the last name of each mount point that may be within this mount. Reads the mount table
+  // Returns the path of each mount point that may be within this mount. Reads the mount table
   // of every namespace, so it is for run_inspection.
-  [[nodiscard]] virtual std::set<std::string> list_mount_point_names() const = 0;
+  [[nodiscard]] virtual std::set<std::filesystem::path> list_mount_point_paths() const = 0;
   // Whether a direct handle allows shared mappings, as it does from Linux 6.6 on.
   [[nodiscard]] virtual bool has_direct_mappings() const = 0;
   // Whether the requests of this thread come from one of these effects.

@@ -2,19 +2,22 @@
 //
 // If a revalidation does not return the inode of its dentry, the kernel detaches those mounts, even
 // if the dentry has moved meanwhile. So the daemon moves the dentry, returns its inode, and
-// restarts the call at the GETATTR that follows. That fails for a call which may send none.
+// restarts the call at the GETATTR that follows. A call that may send none gets EINTR, after which
+// the kernel keeps the dentry.
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <set>
 #include <utility>
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
 #include "fuse/process/call_registers.h"
+#include "fuse/transport/thread_state.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -76,9 +79,13 @@ Result<std::optional<EntryReply>> NameCoherence::keep_mounts(Request& request,
     return std::nullopt;
   }
   ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
+  // The VFS calls that function through a pointer, so it is never inlined.
+  if (read_kernel_stack(request.thread_id).find("fuse_dentry_revalidate") == std::string::npos) {
+    return std::nullopt;  // The old inode would move its dentry back to this name.
+  }
   ASSIGN_OR_RETURN(const std::vector<std::string> paths, requests_.read_paths(request, call));
   if (!checks_last_directory(call) && !is_inner_name(paths, name)) {
-    return std::nullopt;
+    return refuse_revalidation(request, operation, parent_id, name);
   }
   if (!std::exchange(request.has_followed_move, true)) {  // Such a call holds no lock.
     post_task([this, directory_id, resume = requests_.make_resume_task(request)] {
@@ -92,7 +99,7 @@ Result<std::optional<EntryReply>> NameCoherence::keep_mounts(Request& request,
   }
   if (!view || inodes_.has_alias(directory_id, parent_id, name) ||
       !claim_restart(request, call.registers)) {
-    return std::nullopt;
+    return refuse_revalidation(request, operation, parent_id, name);
   }
   PROBE("fuse.revalidation_restarted");
   add_moved_entry(directory_id, name, call);
@@ -120,18 +127,63 @@ tl::unexpected<Error> NameCoherence::fail_lookup(Request& request, InodeId paren
                      : tl::unexpected(error);
 }
 
-// A mount table has no inode numbers, so names are compared.
+// Returns nothing if the directory was removed, or if its dentry cannot be moved.
+Result<std::optional<EntryReply>> NameCoherence::refuse_revalidation(const Request& request,
+                                                                     client::Operation& operation,
+                                                                     InodeId parent_id,
+                                                                     std::string_view name) {
+  const InodeId directory_id = request.revalidation.value().directory_id;
+  if (!request.revalidation.value().is_on_mount_path) {
+    return std::nullopt;
+  }
+  const Result<const proto::Access*> access = operation.get_access(directory_id);
+  if (!access && access.error().code == client::kWouldBlock) {
+    return tl::unexpected(access.error());
+  }
+  const auto is_unmoved = [this, directory_id, parent_id, old_name = std::string(name)] {
+    return inodes_.has_alias(directory_id, parent_id, old_name) &&
+           !watches_.is_updating(directory_id);
+  };
+  const bool has_failed = unmovable_directory_ids_.erase(directory_id) != 0;
+  if (!access || (*access)->parent_ids().empty() || (is_unmoved() && has_failed)) {
+    return std::nullopt;
+  }
+  if (is_unmoved()) {
+    post_task([=, this] {
+      watches_.update_access(directory_id, [=, this] {
+        if (is_unmoved()) {
+          unmovable_directory_ids_.insert(directory_id);
+        }
+      });
+    });
+  }
+  PROBE("fuse.revalidation_refused");
+  return make_error(std::errc::interrupted, "name={:?} has moved, and has mounts beneath it", name);
+}
+
+// A mount table has no inode numbers, so names are compared. It shows the directory under its old,
+// its new or a temporary name.
 tl::unexpected<Error> NameCoherence::find_mounts(Request& request, std::string_view name) {
-  const auto names = std::make_shared<std::set<std::string>>();
+  const auto paths = std::make_shared<std::set<std::filesystem::path>>();
   kernel_.run_inspection(
-      [names, &kernel = kernel_] { *names = kernel.list_mount_point_names(); },
-      [this, names, &request, old_name = std::string(name),
+      [paths, &kernel = kernel_] { *paths = kernel.list_mount_point_paths(); },
+      [this, paths, &request, old_name = std::string(name),
        resume = requests_.make_resume_task(request)] {
         Revalidation& revalidation = request.revalidation.value();
-        const std::string path = inodes_.find_path(revalidation.directory_id).value_or(old_name);
-        revalidation.has_mounts = names->contains(old_name) ||
-                                  names->contains(path.substr(path.rfind('/') + 1)) ||
-                                  inodes_.has_name_in_subtree(revalidation.directory_id, *names);
+        const std::filesystem::path new_name =
+            std::filesystem::path(inodes_.find_path(revalidation.directory_id).value_or(old_name))
+                .filename();
+        const auto is_directory_name = [&](const std::filesystem::path& component) {
+          return component == old_name || component == new_name ||
+                 is_temporary_name(component.native());
+        };
+        std::set<std::string> names;
+        for (const std::filesystem::path& path : *paths) {
+          names.insert(path.filename());
+          revalidation.is_on_mount_path |= std::any_of(path.begin(), path.end(), is_directory_name);
+        }
+        revalidation.has_mounts = std::ranges::any_of(names, is_directory_name) ||
+                                  inodes_.has_name_in_subtree(revalidation.directory_id, names);
         resume();
       });
   return tl::unexpected(Error{kPostponed});

@@ -98,6 +98,9 @@ class NameCoherence : CoherenceContext {
     return readable_placeholders_.at(placeholder_id).kernel_copy;
   }
   void forget_placeholder(InodeId placeholder_id);
+  [[nodiscard]] bool is_moving(InodeId directory_id) const {
+    return moving_directory_ids_.contains(directory_id);
+  }
   void forget_substitution(InodeId inode_id) { substituted_ids_.erase(inode_id); }
 
   // mount_points.cpp
@@ -172,6 +175,9 @@ class NameCoherence : CoherenceContext {
   InodeId start_revalidation(Request& request, InodeId parent_id, std::string_view name);
   Result<std::optional<EntryReply>> keep_mounts(Request& request, client::Operation& operation,
                                                 InodeId parent_id, std::string_view name);
+  Result<std::optional<EntryReply>> refuse_revalidation(const Request& request,
+                                                        client::Operation& operation,
+                                                        InodeId parent_id, std::string_view name);
   tl::unexpected<Error> find_mounts(Request& request, std::string_view name);
 
   // outdated_dentries.cpp
@@ -191,8 +197,9 @@ class NameCoherence : CoherenceContext {
   void record_link_change(InodeId inode_id);
 
   absl::btree_multiset<InodeId> moving_directory_ids_;
-  std::vector<Task> move_callbacks_;  // Run when the next of those has moved.
-  uint64_t moving_lookup_count_ = 0;  // LOOKUP replies that named one of those.
+  absl::btree_set<InodeId> unmovable_directory_ids_;  // See refuse_revalidation.
+  std::vector<Task> move_callbacks_;                  // Run when the next of those has moved.
+  uint64_t moving_lookup_count_ = 0;                  // LOOKUP replies that named one of those.
   std::map<std::pair<InodeId, pid_t>, MovedEntry> moved_entries_;  // By parent and thread.
   absl::flat_hash_map<InodeId, ReadablePlaceholder> readable_placeholders_;
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;  // See claim_restart.

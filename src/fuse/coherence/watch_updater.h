@@ -21,6 +21,8 @@ namespace epochfs::fuse {
 // Revokes the node id of a directory, calls forget_inode, and returns that id.
 using RevokeCallback = std::function<uint64_t(InodeId directory_id)>;
 
+[[nodiscard]] bool is_temporary_name(std::string_view name);  // See temporary_names.cpp.
+
 // Applies other clients' changes to the sizes, owners and paths that the kernel uses unleased.
 class WatchUpdater : CoherenceContext {
  public:
@@ -36,6 +38,10 @@ class WatchUpdater : CoherenceContext {
   // Reports that a request fails although its mutation is applied.
   void record_cancelled_change(const Request& request);
   void update_access(InodeId inode_id, const Task& on_done);
+  // An update runs until its walk has ended, even if it was answered earlier.
+  [[nodiscard]] bool is_updating(InodeId inode_id) const {
+    return updating_ids_.contains(inode_id);
+  }
   void run_access_update(const std::shared_ptr<AccessUpdate>& update);
   void set_revoke_callback(RevokeCallback callback) { revoke_directory_ = std::move(callback); }
   void end_watcher_wait(const Request& request) {
@@ -43,6 +49,8 @@ class WatchUpdater : CoherenceContext {
   }
 
   // watched_paths.cpp
+  // Whether the dentry of a directory may have another parent than `view`.
+  [[nodiscard]] bool is_misplaced(const client::InodeView& view);
   Result<void> follow_missed_move(Request& request, const client::InodeView& view);
 
   // temporary_names.cpp
@@ -65,6 +73,7 @@ class WatchUpdater : CoherenceContext {
   tl::unexpected<Error> walk_path(
       AccessUpdate& update, std::string path, const Task& on_done = [] {});
   Result<std::string> find_current_path(AccessUpdate& update, client::Operation& operation);
+  void record_temporary_names(const AccessUpdate& update);
   Result<std::string> find_current_name(AccessUpdate& update, client::Operation& operation,
                                         InodeId parent_id, InodeId directory_id);
 
@@ -83,6 +92,8 @@ class WatchUpdater : CoherenceContext {
 
   RevokeCallback revoke_directory_;
   absl::flat_hash_map<std::string, InodeId> temporary_names_;
+  absl::btree_multiset<InodeId> updating_ids_;
+  std::vector<RequestPointer> update_waiters_;
   std::vector<RequestPointer> walk_waiters_;
   uint32_t walk_count_ = 0;  // The updates that are looking up a path.
   // The inodes that each request which waits for watchers has locked, by its arrival sequence.

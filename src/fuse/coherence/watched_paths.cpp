@@ -1,6 +1,7 @@
 // Moves the dentry of a watched directory that another client has renamed. No notification does
 // that, so the daemon looks up the current path.
 
+#include <algorithm>
 #include <string>
 #include <utility>
 
@@ -13,28 +14,54 @@ namespace {
 // Each blocked walk occupies a thread.
 constexpr uint32_t kMaxWalkCount = 32;
 
+bool has_parent_component(const std::string& path) {
+  return ('/' + path + '/').find("/../") != std::string::npos;
+}
+
 }  // namespace
 
-// The kernel checks the permissions of a directory before it follows "..". So a path walk can wait
-// for a move that no update has reported, as after the expiry of a session.
+// The attributes of such a directory get no timeout.
+bool WatchUpdater::is_misplaced(const client::InodeView& view) {
+  const InodeId directory_id = view.inode_id;
+  return view.access->type() == proto::FILE_TYPE_DIRECTORY && !view.access->parent_ids().empty() &&
+         directory_id != root_id_ &&
+         (names_.is_moving(directory_id) ||
+          (inodes_.has_other_parent(directory_id, view.access->parent_ids(0)) &&
+           inodes_.list_parent_ids(directory_id).front() != view.access->parent_ids(0)));
+}
+
+// The kernel checks the permissions of a directory before it follows "..". So a path walk, which
+// holds no lock, waits until the dentry has moved. The update of that move may have been answered
+// early, or lost with a session. A symlink can contain "..", so each walk waits.
 Result<void> WatchUpdater::follow_missed_move(Request& request, const client::InodeView& view) {
   const InodeId directory_id = view.inode_id;
-  if (view.access->type() != proto::FILE_TYPE_DIRECTORY || view.access->parent_ids().empty() ||
-      directory_id == root_id_ || request.has_followed_move ||
-      !inodes_.has_other_parent(directory_id, view.access->parent_ids(0)) ||
-      inodes_.list_parent_ids(directory_id).front() == view.access->parent_ids(0) ||
-      kernel_.is_own_thread(request.thread_id)) {
+  if (!is_misplaced(view) || kernel_.is_own_thread(request.thread_id)) {
     return {};
   }
   ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
   if (call.kind != SystemCallKind::kPathWalk) {
     return {};
   }
-  request.has_followed_move = true;
-  post_task([this, directory_id, resume = requests_.make_resume_task(request)] {
-    update_access(directory_id, resume);
-  });
-  return tl::unexpected(Error{kPostponed});
+  if (is_updating(directory_id)) {
+    PROBE("fuse.path_walk_follows_update");
+    return requests_.postpone_request(request, update_waiters_);
+  }
+  if (names_.is_moving(directory_id)) {
+    return requests_.poll_request(request);
+  }
+  if (!std::exchange(request.has_followed_move, true)) {
+    post_task([this, directory_id, resume = requests_.make_resume_task(request)] {
+      update_access(directory_id, resume);
+    });
+    return tl::unexpected(Error{kPostponed});
+  }
+  ASSIGN_OR_RETURN(const std::vector<std::string> paths, requests_.read_paths(request, call));
+  if (!paths.empty() && std::ranges::none_of(paths, has_parent_component)) {
+    return {};
+  }
+  PROBE("fuse.walk_to_old_parent_refused");
+  return make_error(std::errc{ESTALE}, "cannot move the dentry of directory_id={} to parent_id={}",
+                    directory_id, view.access->parent_ids(0));
 }
 
 // Succeeds without a move if the directory was removed, or the credential may not read its path.
@@ -55,7 +82,8 @@ Result<void> WatchUpdater::update_path(AccessUpdate& update, client::Operation& 
       RETURN_IF_ERROR(displace_directory(update, operation, *path));
       PROBE("fuse.watched_directory_looked_up");
       update.last_path = *path;
-      return walk_path(update, *std::move(path));
+      return walk_path(update, *std::move(path),
+                       [this, &update] { record_temporary_names(update); });
     }
   }
   if (update.restored_count < update.displaced_ids.size()) {
@@ -138,12 +166,35 @@ Result<std::string> WatchUpdater::find_current_path(AccessUpdate& update,
                         "inode_id={} is not beneath the root of the mount", update.inode_id);
     }
     const InodeId parent_id = access->parent_ids(0);
-    ASSIGN_OR_RETURN(const std::string name,
-                     find_current_name(update, operation, parent_id, directory_id));
-    path.insert(0, path.empty() ? name : name + '/');
+    Result<std::string> name = find_current_name(update, operation, parent_id, directory_id);
+    // If the credential may not list the parent, ".." must still lead there.
+    if (!name && name.error().code == std::errc::permission_denied &&
+        inodes_.find_inode(directory_id) != nullptr) {
+      std::string& temporary_name = update.temporary_names[{parent_id, directory_id}];
+      if (temporary_name.empty()) {
+        const std::string known_path = inodes_.find_path(directory_id).value_or("");
+        temporary_name = known_path.substr(known_path.rfind('/') + 1);
+        if (!temporary_names_.contains(temporary_name)) {
+          temporary_name = add_temporary_name(directory_id);
+        }
+      }
+      name = temporary_name;
+    }
+    RETURN_IF_ERROR(name);
+    path.insert(0, path.empty() ? *name : *name + '/');
     directory_id = parent_id;
   }
   return path;
+}
+
+// Follows the walk of `update.last_path`.
+void WatchUpdater::record_temporary_names(const AccessUpdate& update) {
+  for (const auto& [ids, name] : update.temporary_names) {
+    if (update.is_path_current &&
+        ('/' + update.last_path + '/').find('/' + name + '/') != std::string::npos) {
+      inodes_.record_name(ids.first, name, ids.second, /*is_valid=*/false);
+    }
+  }
 }
 
 // An object does not store its name, so the parent is listed unless the last known name is right.

@@ -88,6 +88,7 @@ void WatchUpdater::update_access(InodeId inode_id, const Task& on_done) {
   update->old_path_ids = inodes_.list_path_ids(inode_id);
   update->deadline = recalls_.get_update_deadline();
   requests_.start_request(*update);
+  updating_ids_.insert(inode_id);
   run_access_update(update);
   poll_access_update(update);
 }
@@ -99,6 +100,15 @@ void WatchUpdater::run_access_update(const std::shared_ptr<AccessUpdate>& update
         (result.error().code != client::kWouldBlock && result.error().code != kPostponed)) {
       requests_.finish_request(*update, {});
       answer_access_update(*update);
+      for (const auto& [ids, name] : update->temporary_names) {
+        if (!inodes_.has_alias(ids.second, ids.first, name)) {  // Later walks can pass an alias.
+          temporary_names_.erase(name);
+        }
+      }
+      if (!std::exchange(update->has_ended, true)) {
+        updating_ids_.erase(updating_ids_.find(update->inode_id));
+        requests_.resume_requests(update_waiters_);
+      }
     }
   });
 }
@@ -138,9 +148,16 @@ void WatchUpdater::poll_access_update(const std::shared_ptr<AccessUpdate>& updat
     }
     const bool may_deadlock = std::ranges::any_of(
         watcher_wait_locks_, [&](const auto& lock) { return may_need_lock(*update, lock.second); });
-    const bool is_blocked =
-        update->walk_start_time && requests_.get_held_count() > walk_count_ &&
-        now >= *update->walk_start_time + (may_deadlock ? 2 * kDeadlockPollInterval : kWalkTimeout);
+    // The path to this mount can lead through the mount of the waiting call. The polls are counted,
+    // because a pause of this daemon blocks no walk.
+    update->blocked_poll_count =
+        update->walk_start_time && requests_.get_held_count() <= walk_count_
+            ? update->blocked_poll_count + 1
+            : 0;
+    const bool is_blocked = update->blocked_poll_count > kWalkTimeout / kDeadlockPollInterval ||
+                            (update->walk_start_time && requests_.get_held_count() > walk_count_ &&
+                             now >= *update->walk_start_time +
+                                        (may_deadlock ? 2 * kDeadlockPollInterval : kWalkTimeout));
     if (update->on_done && (is_blocked || now >= update->deadline)) {
       PROBE("fuse.update_answered_early");
       answer_access_update(*update);

@@ -20,6 +20,7 @@
 namespace epochfs::fuse {
 
 tl::unexpected<Error> make_unreserved_error(InodeId inode_id);
+void forget_former_sizes(KernelInode& inode);
 
 // Orders opens, writes, truncations and allocations with the page cache and with recalls.
 class WriteCoherence : CoherenceContext {

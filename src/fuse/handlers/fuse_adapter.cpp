@@ -20,7 +20,6 @@ FuseAdapter::FuseAdapter(net::ThreadedRuntime& runtime, const FuseChannel& chann
   if (!options.coherence.has_open_requests) {
     open_files_.try_emplace(0);  // The kernel uses this handle for every descriptor.
   }
-  register_with_watchdog(FUSE_ROOT_ID, PageExpiry::Pass::kDirectories);
 }
 
 void FuseAdapter::attach_client(client::Client& client) {

@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <chrono>
+#include <climits>
 #include <csignal>
 #include <fstream>
 #include <memory>
@@ -62,6 +63,20 @@ bool may_have_file_lease(dev_t device_number, InodeId inode_id) {
 bool is_sleeping_in_notification(pid_t thread_id) {
   return parse_call_registers(read_call_text(thread_id)).value_or(CallRegisters{}).number ==
          SYS_writev;
+}
+
+// Sets errno after a failure. `path` may exceed PATH_MAX.
+FileDescriptor open_long_path(const FileDescriptor& directory, std::string_view path) {
+  const open_how options{.flags = O_PATH | O_CLOEXEC,
+                         .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
+  const std::string prefix(
+      path.substr(0, path.size() < PATH_MAX ? path.size() : path.rfind('/', PATH_MAX - 1)));
+  FileDescriptor file(static_cast<int>(
+      syscall(SYS_openat2, directory.get(), prefix.c_str(), &options, sizeof(options))));
+  if (!file.is_valid() || prefix.size() == path.size()) {
+    return file;
+  }
+  return open_long_path(file, path.substr(prefix.size() + 1));
 }
 
 }  // namespace
@@ -253,12 +268,9 @@ void KernelNotifier::refresh_attributes(InodeId inode_id, pid_t thread_id,
 void KernelNotifier::look_up_path(std::string path, PathCallback on_done) {
   submit_job([this, path = std::move(path), on_done = std::move(on_done)]() -> Task {
     const FileDescriptor root = channel_.get_locator().open_root();
-    const open_how options{.flags = O_PATH | O_CLOEXEC,
-                           .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
     const auto file = std::make_shared<FileDescriptor>();
     for (Duration interval{}; !is_stopping_; interval += kRetryIntervalStep) {
-      *file = FileDescriptor(static_cast<int>(
-          syscall(SYS_openat2, root.get(), path.c_str(), &options, sizeof(options))));
+      *file = open_long_path(root, path);
       if (file->is_valid() || errno != ESTALE) {
         break;
       }
@@ -295,8 +307,8 @@ void KernelNotifier::run_inspection(Task work, Task on_done) {
   });
 }
 
-std::set<std::string> KernelNotifier::list_mount_point_names() const {
-  return system::list_mount_point_names();
+std::set<std::filesystem::path> KernelNotifier::list_mount_point_paths() const {
+  return system::list_mount_point_paths();
 }
 
 bool KernelNotifier::is_own_thread(pid_t thread_id) const {

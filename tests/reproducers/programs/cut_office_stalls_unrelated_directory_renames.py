@@ -3,12 +3,14 @@ old.
 
 Trigger: on mount 1, one mv into the cut office's own directory waits. Mount 0 then moves a
 directory of another tree, which mount 1 has open and the cut office has never used.
-Expected: the rename takes a few round trips, and ".." on mount 1 is then the new parent.
+Expected: the rename takes a few round trips, and ".." on mount 1 is then the new parent. That call
+may wait until the cut has ended.
 Control: no mv waits on mount 1.
 """
 
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from support.cluster import start_cluster
 from support.files import write_file
@@ -40,8 +42,11 @@ def run_case():
             start_time = time.monotonic()
             os.rename(f"{mover}/tree/{source}/build", f"{mover}/tree/{target}/build")
             actual.append(round(time.monotonic() - start_time, 1))
-        content = os.read(os.open("../config", os.O_RDONLY, dir_fd=descriptor), 10)
-        cluster.heal_partitions()
+        with ThreadPoolExecutor(1) as pool:
+            opening = pool.submit(os.open, "../config", os.O_RDONLY, dir_fd=descriptor)
+            wait([opening], timeout=3)
+            cluster.heal_partitions()
+            content = os.read(opening.result(), 10)
         return make_outcome(
             max(actual) < 3 and content == b"new",
             "renames below 3 s, and b'new'",
