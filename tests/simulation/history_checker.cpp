@@ -36,8 +36,8 @@ struct Loss {
 
 class HistoryChecker {
  public:
-  HistoryChecker(const History& history, const HistoryFacts& facts)
-      : history_(history), facts_(facts), snapshot_models_(facts.snapshots.size()) {}
+  explicit HistoryChecker(const HistoryFacts& facts)
+      : facts_(facts), snapshot_models_(facts.snapshots.size()) {}
 
   [[nodiscard]] Result<void> check_snapshots() const {
     for (size_t index = 0; index < snapshot_models_.size(); ++index) {
@@ -258,7 +258,6 @@ class HistoryChecker {
                                                      : get_committed_sequence(session_id);
   }
 
-  const History& history_;
   const HistoryFacts& facts_;
   std::vector<ReferenceModel> snapshot_models_;
   size_t event_index_ = 0;
@@ -274,7 +273,7 @@ class HistoryChecker {
 }  // namespace
 
 Result<void> check_history(const History& history, const HistoryFacts& facts) {
-  HistoryChecker checker(history, facts);
+  HistoryChecker checker(facts);
   for (const HistoryEvent& event : history) {
     if (const Result<void> result = checker.check_event(event); !result) {
       return make_violation("[{:.6f}] {}: {}", std::chrono::duration<double>(event.time).count(),
