@@ -73,6 +73,10 @@ proto::Access RecalledAncestors::FormerState::make_min_access(const proto::Acces
 
 void RecalledAncestors::forget_directory(InodeId directory_id) {
   acl_values_.erase(directory_id);
+  if (const auto entry = directories_.find(directory_id);
+      entry != directories_.end() && entry->second.former_states.empty()) {
+    directories_.erase(entry);  // The callers of a file.
+  }
   files_.erase(files_.lower_bound({directory_id, 0}), files_.lower_bound({directory_id + 1, 0}));
 }
 

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <functional>
 
 #include "fuse/handlers/handlers.h"
 #include "model/access_comparison.h"
@@ -86,31 +85,54 @@ Result<bool> has_reachable_link(const FuseRequest& request, client::Operation& o
   return false;
 }
 
-Result<bool> has_departed(const FuseRequest& request, client::Operation& operation,
-                          InodeId inode_id, const RecalledAncestors::FormerState& former,
-                          bool includes_orphans) {
+// Omits the states that had ended before the caller's latest restart.
+std::vector<RecalledAncestors::FormerState> list_states_in_lost_parents(
+    const FuseRequest& request, InodeId inode_id, const proto::Access& access) {
+  RecalledAncestors& recalled = get_recalled_ancestors(request);
+  const RecalledAncestors::Walk* walk = recalled.find_walk(get_caller_id(request));
+  const uint64_t applied_sequence =
+      walk != nullptr && walk->restart && request.arrival_sequence > walk->restart->request_sequence
+          ? walk->restart->applied_sequence
+          : 0;
+  std::vector<RecalledAncestors::FormerState> states = recalled.list_former_states(inode_id);
+  std::erase_if(states, [&](const RecalledAncestors::FormerState& former) {
+    return former.parent_id == 0 || former.recall_sequence < applied_sequence ||
+           std::ranges::count(access.parent_ids(), former.parent_id) != 0;
+  });
+  return states;
+}
+
+// Needs the leases on the new ancestors, so no call on a descriptor may get here.
+Result<std::optional<ClosedAncestor>> find_departure(const FuseRequest& request,
+                                                     client::Operation& operation,
+                                                     const PassedAncestor& object) {
+  const InodeId inode_id = object.ancestor_id;
   ASSIGN_OR_RETURN(const proto::Access* access, find_access(operation, inode_id));
-  if (access == nullptr || former.parent_id == 0 ||
-      std::ranges::count(access->parent_ids(), former.parent_id) != 0) {
-    return false;
+  if (access == nullptr) {
+    return std::nullopt;
   }
-  if (may_have_gained_access(request.caller, former.make_min_access(*access), *access)) {
-    return true;
+  for (const RecalledAncestors::FormerState& former :
+       list_states_in_lost_parents(request, inode_id, *access)) {
+    bool is_harmless = false;
+    if (!may_have_gained_access(request.caller, former.make_min_access(*access), *access)) {
+      ASSIGN_OR_RETURN(is_harmless, has_reachable_link(
+                                        request, operation, inode_id,
+                                        {access->parent_ids().begin(), access->parent_ids().end()},
+                                        former.parent_id));
+    }
+    if (!is_harmless) {
+      return ClosedAncestor{{inode_id, inode_id, /*is_target=*/true, former.parent_id},
+                            /*is_moved=*/true};
+    }
   }
-  if (access->parent_ids().empty()) {
-    return includes_orphans;
-  }
-  return has_reachable_link(request, operation, inode_id,
-                            {access->parent_ids().begin(), access->parent_ids().end()},
-                            former.parent_id)
-      .map(std::logical_not());
+  return std::nullopt;
 }
 
 Result<std::optional<ClosedAncestor>> find_closing_change(const FuseRequest& request,
                                                           client::Operation& operation,
                                                           const PassedAncestor& ancestor) {
   if (ancestor.is_target) {
-    return ClosedAncestor{ancestor, /*is_moved=*/true};
+    return find_departure(request, operation, ancestor);
   }
   const InodeId ancestor_id = ancestor.ancestor_id;
   ASSIGN_OR_RETURN(const proto::Access* access, find_access(operation, ancestor_id));
@@ -181,18 +203,24 @@ Result<std::optional<PassedAncestor>> find_departed_object(const FuseRequest& re
       inode_id == get_adapter(request.handle).get_coherence().get_root_id()) {
     return std::nullopt;
   }
-  for (const RecalledAncestors::FormerState& former : recalled.list_former_states(inode_id)) {
-    ASSIGN_OR_RETURN(const bool is_departed,
-                     has_departed(request, operation, inode_id, former, includes_orphans));
-    if (is_departed) {
-      recalled.track_callers(inode_id);
-      if (recalled.record_request(inode_id, get_caller_id(request), request.arrival_sequence)) {
-        return PassedAncestor{inode_id, inode_id, /*is_target=*/true, former.parent_id};
-      }
-      break;
-    }
+  if (recalled.list_former_states(inode_id).empty()) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  ASSIGN_OR_RETURN(const proto::Access* access, find_access(operation, inode_id));
+  const auto may_have_departed = [&](const RecalledAncestors::FormerState& former) {
+    return includes_orphans || !access->parent_ids().empty() ||
+           may_have_gained_access(request.caller, former.make_min_access(*access), *access);
+  };
+  if (access == nullptr ||
+      std::ranges::none_of(list_states_in_lost_parents(request, inode_id, *access),
+                           may_have_departed)) {
+    return std::nullopt;
+  }
+  recalled.track_callers(inode_id);
+  if (!recalled.record_request(inode_id, get_caller_id(request), request.arrival_sequence)) {
+    return std::nullopt;
+  }
+  return PassedAncestor{inode_id, inode_id, /*is_target=*/true};
 }
 
 Result<std::vector<ClosedAncestor>> find_closed_ancestors(
