@@ -23,6 +23,11 @@ restarts it only if the state at THAT unlink granted less.
 
 It comes from the fix of bug 3027, which exposed data. That bug was worse. No fix was tried yet.
 
+## Partial fix
+
+A restarted call ignores the states that had ended before its restart. In one run, 8 and 12 opens still failed, instead of 414 and 250.
+Probably a request that is held during the restart keeps those states in use. What remains is to keep the checks per former state.
+
 ## Tests
 
 `tests/reproducers/permissions/local_replacement_gives_estale.py`, and a second tester's `tests/reproducers/programs/hard_links_of_loosened_file_give_estale.py`

@@ -1,6 +1,6 @@
 # Bug 3335: A cut office blocks `fstat` and `read` of an open file that it has moved
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), in the fixes for 0.4.1.
 
@@ -19,6 +19,11 @@ Proposed fix: evaluate has_reachable_link only for an unchecked caller that lack
 ## Why its cause stays
 
 It comes from the fix of bug 3027, which exposed data. That bug was worse. No fix was tried yet.
+
+## Fix
+
+`find_departed_object` needs only the object's own lease. The new ancestors are evaluated after the call is known to have a path, and only
+for a caller that has not been checked.
 
 ## Tests
 
