@@ -79,12 +79,16 @@ Result<std::optional<EntryReply>> NameCoherence::keep_mounts(Request& request,
     return std::nullopt;
   }
   ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
+  const std::string stack = read_kernel_stack(request.thread_id);
   // The VFS calls that function through a pointer, so it is never inlined.
-  if (read_kernel_stack(request.thread_id).find("fuse_dentry_revalidate") == std::string::npos) {
+  if (stack.find("fuse_dentry_revalidate") == std::string::npos) {
     return std::nullopt;  // The old inode would move its dentry back to this name.
   }
   ASSIGN_OR_RETURN(const std::vector<std::string> paths, requests_.read_paths(request, call));
-  if (!checks_last_directory(call) && !is_inner_name(paths, name)) {
+  // That function looks up only inner names, including those in the targets of symlinks.
+  const bool is_inner =
+      stack.find("link_path_walk") != std::string::npos || is_inner_name(paths, name);
+  if (!checks_last_directory(call) && !is_inner) {
     return refuse_revalidation(request, operation, parent_id, name);
   }
   if (!std::exchange(request.has_followed_move, true)) {  // Such a call holds no lock.
