@@ -39,3 +39,51 @@ and 76b55585. It compared the scripts of bugs 3001 to 3091 with the testers' ori
 | 3ae7843f | `test.sh`, `conftest.py`, `test_reproducers.py` | They run the expected failures again. | Stricter. The state `linux-*` skips only new scripts that need another kernel. |
 | 3ae7843f | The script of bug 393 | Its state is `race` instead of `open`. | It had missed its bug once under load. The script is unchanged, and the bug stays listed. |
 | 3ae7843f | The scripts of bugs 3001 to 3091 | Two differ from the originals, by an unused import and a line break. | Equal. |
+
+## Second review
+
+Another independent reviewer (a model) read the changes from 76b55585 to 003011f8. It also ran nothing.
+
+### Objections of the first review
+
+| Objection | State |
+|---|---|
+| `HistoryChecker`, bug 3362 | Settled by 65018e6f. The expiry must precede the refusal, and the 5 s count from the call's start. Each case has a test. |
+| `APreemptedExtensionZeroesNoDataOfAnotherMount` | Settled by f024135b. The truncation has its call number and must succeed, natively and through io_uring. |
+| `polled_io_uring_append_overwrites.py` | Bounded by f024135b, to 50 repetitions of each record. `ESTALE` remains a cost of bug 3006. |
+| `IdleSession.DelaysNobodyAfterASuspend` | The old schedule is the expected failure of bug 3280, which is open. |
+| `RecordingProcess` | Narrowed by f024135b, but still wider than the manual. Any earlier write or truncation by another mount, or any earlier fault, permits the error. So it cannot detect bug 3333. |
+
+### Weaker than before
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| 8bd7dca6 | `completed_submission_fails_later_read.py` | Only a comment. | Its trigger is gone: `lseek` no longer drops pages, so the script cannot show bug 577. It should drop them with the `mmap` of a direct descriptor. |
+| 0011ccfc | `cut_office_stalls_unrelated_directory_renames.py` | The cut ends while `..` waits. | The old script was right, and the wait is a recorded cost of bug 3035. It is still a `race`, so it may fail, but it shows neither that wait nor the old `getcwd`. |
+| 0011ccfc | `test_a_use_of_the_old_name_during_a_rename_keeps_the_mounts` | `statvfs` may give `EINTR`. | An exempted error, which the fix of bug 3036 causes. In exchange, a detached mount is no longer an expected failure. |
+| 0011ccfc | `PageCacheRace.AnUnidentifiedCallIsRefusedBesideAMapping` | Deleted, one commit after it was added. | No reason is given. It was the last test of 0.4.0's preempted truncation with an unknown call. |
+| a9fbba0e | `transient_compaction_error_blocks_all_replicas.py` | Deleted. No release had it. | Its set-up does race with a compaction. The unit test of bug 3329 covers one store, but not the restart of a shard. |
+
+### As strict or stricter
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| c3e16230 | `test_discarded_epochs_fail_descriptors_and_mutations_until_recover` | The discard includes a write to the file, and an earlier process ends the partition. | The old test required bug 3051. A later child cannot start, because its `close` saves (bug 3004). All assertions remain. |
+| 8bd7dca6 | `check_read_into_dropped_pages` | An `mmap` drops the pages. | `lseek` no longer does. The strict expected failure of bug 11 shows that the new trigger works. |
+| 8bd7dca6 | `process_vm_writev_into_mapping_lost.py` | `--sparse` must pass, and `--remote` is the new `race`. | Stricter. |
+| 8bd7dca6 | `conftest.py`, `support/io_uring.py` | A guest has fewer nodes by default, and each submission wakes a polling thread. | Neither affects an existing case. |
+| 4dc96f0a | `AnExtensionZeroesNoDataWhileItsPageJobWaitsForAStarvedThread` | The truncation has its call number. | The thread stands for `ftruncate`. The timing and assertions are unchanged. |
+| 4dc96f0a | `test_reproducers.py` | The state `guest` runs only in the stage `kernels`. | Those scripts ran nowhere before. That stage is not part of the default run, so CI does not check them. |
+| 5ee25f83 | `AnAsynchronousWriteIntoAFilledLastPageChangesOnlyItsCount` | The writer's 300 ms delay begins at its admission. | A change of timing, which now forces the store between the admission and the copy. The test still asserts that order and the content. |
+| 5ee25f83 | `EventOrder.APageJobStopsWaitingForATruncationWhenTheReservationEnds` | It calls `drop_pages`, and completes two kernel jobs. | It follows the code. The assertions are unchanged. |
+| 5ee25f83 | The model's background requests and `/proc` files | Requests queue beyond `max_background`, which is 4 in every third seed. | It follows the kernel, and no rule is relaxed. But existing seeds now have other schedules. |
+| 6312feb6 | `RandomDamage` | A restart beside a damaged file is a crash. | Stricter, with the same random draws. |
+| caffcab5 | `RecordingClient`, `Simulation` | Suspends count as sessions, and no reference may expire after one. | Only new seeds suspend. |
+| f024135b | `AFillOfAFileWithoutCachedWritersScansNoThreads` | It is skipped before Linux 6.6. | Its set-up is impossible there, because each mappable handle now uses the page cache. |
+| f024135b, 5dab2726 | The scripts of bugs 3007 and 3012 | Each has one more variant. | Stricter. |
+| 0011ccfc | `MountTable.OmitsTheNamesOfMountPointsInOtherFileSystems` | It expects paths instead of names. | Equal. |
+| 7fbd406c | The scripts of bugs 3044, 3063 and 3065 | They were a `race`. | 84129c5e requires them to pass. |
+
+### Source
+
+The reviewer also read most of the changes of `src/`, and found bug 3340. Bugs 3222 and 3340 are open without a test that CI runs.

@@ -15,7 +15,7 @@ Found by an independent tester (a model), in 0.4.0.
   names moved, or by the code two while the third edge is down.
 - **Runs.** 2 of 2. The control stops each old edge, and passes.
 - **Cause.** The session records its edges' credentials, but not their disk ids (`set_edge_attachment`). The new machines have the same credentials, so
-  `EdgeQuorumCounter::has_quorum` counts three empty disks as three expected answers. The known lead "a majority of the edges has no log" needs lost disks; this does not.
+  `EdgeQuorumCounter::has_quorum` counts three empty disks as three expected answers. No disk needs to be lost.
 - **Fix.** Record the disk ids, or require `has_majority_of_logs`, and otherwise wait for an eviction, as for an unexpected credential. Let a mount reconnect when a name's address changes.
 
 ## Cause

@@ -19,10 +19,8 @@ The watcher answers once its lookup has been blocked for 2 s beside a waiting ca
 
 ## What remains
 
-`..` and `getcwd` are old until the `mv` returns. Only failing that call would release the mutex. Delaying each path
-walk from the directory would stop programs that use neither the cut office nor `..`.
-
-Since [bug 3035](bug-3035-parent-path-deletes-file-in-old-parent.md), each such path walk waits, and only `getcwd` is old.
+`getcwd` is old until the `mv` returns. Only failing that call would release the mutex. Since [bug 3035](bug-3035-parent-path-deletes-file-in-old-parent.md), each path
+walk from the directory waits that long, even in programs that use neither the cut office nor `..`.
 
 ## Tests
 
