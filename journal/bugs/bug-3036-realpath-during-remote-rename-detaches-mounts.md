@@ -28,3 +28,7 @@ true answer.
 ## Cost
 
 Those calls can give `EINTR` until the `rename` has returned.
+
+## A regression
+
+The first fix reopened bug 593: an `open` through a symlink got `EINTR`, because its path lacks the moved name. `link_path_walk` in the kernel stack now identifies an inner name.

@@ -1,6 +1,6 @@
 # Bug 3037: append descriptor misses mapped store
 
-Status: fixed.
+Status: open.
 
 Found by an independent tester (a model), in 0.4.0.
 
@@ -12,7 +12,7 @@ On 6.1, a read through an `"a+"` descriptor misses the mount's own mapped stores
 
 The handle was direct, and Linux 6.1 writes no dirty page back before a direct read.
 
-## Fix
+## Failed attempt
 
 That of [bug 3313](bug-3313-read-beside-fork-returns-no-data.md).
 

@@ -1,6 +1,6 @@
 # Bug 3313: On 6.1, a plain `read` of a file of mode `a+` succeeds without filling its buffer if another thread forks
 
-Status: fixed.
+Status: open.
 
 Found by an independent tester (a model), in 0.4.0.
 
@@ -12,18 +12,11 @@ Found by an independent tester (a model), in 0.4.0.
 - **Cause** (kernel part from memory). `choose_open_mode` makes that mode direct. 6.1's `fuse_get_user_pages` takes references, not pins, so after the fork the store copies the page, and the reply fills the old one. open(2) forbids that only for O_DIRECT, which the program has not asked for.
 - **Fix idea.** Before the kernel pins (6.12 does), do not make readable descriptors direct, or copy the data with `copy_to_mapping` for private buffers too. 3037 has the same origin.
 
-## Fix
+## Failed attempt
 
-Before Linux 6.6, `O_RDWR | O_APPEND` now uses the page cache, like `O_RDWR`. Since [bug 3012](bug-3012-fdopen-log-loses-records.md), its appends succeed beside readers.
+Before Linux 6.6, `O_RDWR | O_APPEND` used the page cache, like `O_RDWR`. That passed this script and the one of bug 3037 on Linux 6.1. But such an append then gave `EINTR`
+beside another mount's append, a local reader and a second `a+` descriptor (seed 1802 of the kernel model at 003011f8). stdio loses lines after that error, which is worse, so it was undone.
 
 ## Tests
 
 `tests/reproducers/programs/read_beside_fork_returns_no_data.py`
-
-## Cost
-
-On those kernels, such an append can give `EINTR` beside another mount's, while its own mount maps or splices the file.
-
-## What remains
-
-Linux 6.6 to 6.11 were not run. Those that do not pin the buffer of a direct read would still have the bug.
