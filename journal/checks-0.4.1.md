@@ -69,3 +69,45 @@ The checker is among the [unmerged changes](unmerged-changes.md). Its limits: no
 - `fgetxattr` and `readlinkat` gave `EACCES` on restricted mounts for open descriptors that had a searchable path, after remote renames; probably beneath unlistable directories.
 - `rename` into a directory that another mount has removed gave `EINVAL` instead of `ENOENT`, and other calls there `EACCES` or `EPERM`.
 - Find 3 on Linux 6.1 and 6.12, with mounts beneath the source. Find 6 through bug 3034.
+
+## Testers of the fixes
+
+| Changes | Finds | What passed | Not tried |
+|---|---|---|---|
+| The repair by masking, `restore` and `import`, at d27642cf | Bugs 3328 to 3331, all caused by fixes, and all fixed | Seven runs with damage and kills; stores of 0.3.0 and 0.4.0 | Real bad sectors, a rollback during a repair, power loss around `MASKS`, and all later storage changes |
+| `close`, appends and write-backs, at 8bd7dca6 | Bugs 3241 and 3332 to 3334, all caused by fixes | A path fuzzer, mapped stores with a kill, three linkers, SQLite | `umount`, `sync`, Linux 6.12, 32-bit programs, and the changes of `..` |
+| Permissions, suspend and cuts, at 8bd7dca6 | Bugs 3334 and 3335, both caused by fixes | One run each of suspends, revocations, five cuts and the rolling upgrade from 0.4.0 | Denials by group; epochs that a mount supplies while a shard is stopped |
+
+No tester has tried the changes of replica health (df92d60a to 3216ceca). pjdfstest, fsx and 20,000 new seeds of each simulator have not run.
+
+### Leads without a script
+
+- The new network hook's `suspend --keep-session` fails on a daemon of 0.4.0 that still runs, so nothing flushes before the link stops.
+- A descriptor of a directory that was just removed gives `ESTALE` after `suspend`. By the code, `umount` during a suspension keeps its retentions for 7 days.
+- A `POSIX_FADV_WILLNEED` of a file that is open with `O_RDWR` stalls other writers while its caller computes.
+- By the code, finding a damaged block waits for running compactions without a bound, and a MANIFEST that is damaged on all running replicas does not heal.
+- `test_call_with_a_relay_waits_for_the_save[umount]` fails while another namespace has a copy of its mount, probably by bug 3019.
+- The stage `kernels` has never passed as a whole: its one run exceeded 900 s, with errors in set-ups. Its scripts passed one by one.
+
+## Runs of test.sh
+
+| Commit | Result |
+|---|---|
+| 061c2cc6 | No pass. The stage `sync` waited for two dead mounts of another program (limit 117), and a test hung until its partition was healed by hand (the cost of bug 3004). The script of bug 3327 passed unexpectedly. |
+| 003011f8 | 2 failures among 6,345 tests, in 1,440 s with partly finished builds: the script of bug 593, which the fix of 3036 had reopened, and seed 1802 of the kernel model, for which the fix of 3313 was undone. |
+
+The branch `release-0.4.0` (8d7ccda3) is not in this history, so its bugs 2400 and 2401 could not be compared with this code.
+
+## What the fixes cost a build
+
+The job unpacks Linux 6.1, builds `tinyconfig` three times, lists the tree and removes it, on a default local cluster. Each commit ran three times, alternately,
+on an otherwise idle machine with 32 vCPUs of an AMD EPYC. The figures are the median seconds and their range.
+
+| Phase | edc627d0 | 003011f8 |
+|---|---|---|
+| Unpack | 96.9 (88.3 to 102.1) | 97.9 (95.6 to 99.2) |
+| Build | 39.2 (32.7 to 42.8) | 36.7 (35.8 to 37.8) |
+| Total | 168.6 (142.7 to 169.6) | 159.8 (159.4 to 160.4) |
+| Total over that on ext4 | 3.18 (2.85 to 3.18) | 3.15 (2.62 to 3.42) |
+
+The differences are within the noise. The cluster has edges; bug 3004 records what `close` now costs without them.

@@ -16,3 +16,9 @@ git show 0f48f26f:drafts/quotas.patch | git am -3
 | `rollout` | Features for hosts and build tools |
 | `scale` | A restarted daemon starts its old session's expiry, the reclaim threshold is replicated, and home shards follow the used space. The expiry checker's exemption needs an independent review. |
 | `sharing` | A faster handover of a file |
+
+`tester-record-checker` compares each call of several mounts with ext4 under faults, as in the [checks of 0.4.1](checks-0.4.1.md). It is in a later commit:
+
+```sh
+git show "$(git log -1 --format=%h --diff-filter=A -- drafts/tester-record-checker.patch):drafts/tester-record-checker.patch" | git am -3
+```
