@@ -17,7 +17,7 @@ If the credential may not list the new parent, the daemon moves the dentry there
 
 ## Tests
 
-`tests/reproducers/history/parent_stays_old_beneath_unlistable_directory.py`
+`tests/reproducers/history/parent_stays_old_beneath_unlistable_directory.py --old-parent`. Without that option it also shows bug 3336.
 
 ## Cost
 
