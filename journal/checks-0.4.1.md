@@ -95,7 +95,7 @@ No tester has tried the changes of replica health (df92d60a to 3216ceca). pjdfst
 |---|---|
 | 061c2cc6 | No pass. The stage `sync` waited for two dead mounts of another program (limit 117), and a test hung until its partition was healed by hand (the cost of bug 3004). The script of bug 3327 passed unexpectedly. |
 | 003011f8 | 2 failures among 6,345 tests, in 1,440 s with partly finished builds: the script of bug 593, which the fix of 3036 had reopened, and seed 1802 of the kernel model, for which the fix of 3313 was undone. |
-| b302bd6f | Only some stages. `build`, `unit` and the linters passed. `reproducers` failed in one script, which is now bug 3336. |
+| b302bd6f | Only some stages. `build`, `unit` and the linters passed. `reproducers` failed in one script, which is now bug 3336. `cluster` failed in one test, whose expected failure for bug 500 had been removed too early. |
 
 The branch `release-0.4.0` (8d7ccda3) is not in this history, so its bugs 2400 and 2401 could not be compared with this code.
 

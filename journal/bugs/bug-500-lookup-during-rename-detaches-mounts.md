@@ -42,3 +42,5 @@ One scan of the mount tables in `/proc` for the first lookup of each known direc
 In Linux 6.12, `fuse_dentry_revalidate` (`fs/fuse/dir.c`) keeps a dentry only for the same node id, `ENOMEM` or `EINTR`. After the
 right answer, `lookup_fast` (`fs/namei.c`) calls `d_invalidate` (`fs/dcache.c`), which detaches the mounts wherever the dentry is
 by then. A revalidation and a new lookup send the same request.
+
+With the fix of bug 3036, `statvfs` still detached the tmpfs in one of two runs of the stage `cluster`. That was not traced, so its test keeps the expected failure of 0.4.0.
