@@ -82,8 +82,8 @@ No tester has tried the changes of replica health (df92d60a to 3216ceca). pjdfst
 
 ### Leads without a script
 
-- The new network hook's `suspend --keep-session` fails on a daemon of 0.4.0 that still runs, so nothing flushes before the link stops.
-- A descriptor of a directory that was just removed gives `ESTALE` after `suspend`. By the code, `umount` during a suspension keeps its retentions for 7 days.
+- The new network hook's `suspend --keep-session` fails on a daemon of 0.4.0 that still runs, so nothing flushes before the link stops (bug 3420).
+- A descriptor of a directory that was just removed gives `ESTALE` after `suspend`. By the code, `umount` during a suspension keeps its retentions for 7 days (bugs 3421 and 3422).
 - A `POSIX_FADV_WILLNEED` of a file that is open with `O_RDWR` stalls other writers while its caller computes.
 - By the code, finding a damaged block waits for running compactions without a bound, and a MANIFEST that is damaged on all running replicas does not heal.
 - `test_call_with_a_relay_waits_for_the_save[umount]` fails while another namespace has a copy of its mount, probably by bug 3019.

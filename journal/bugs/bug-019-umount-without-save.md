@@ -23,8 +23,7 @@ Every mount without `sync=ignore` is a `fuseblk` mount. Linux 6.1 sets `destroy`
 
 ## What remains
 
-With `sync=ignore`, or while a bind mount or another namespace keeps the file system, the kernel sends
-nothing. Only the helper waits then.
+With `sync=ignore` the kernel sends nothing, and only the helper waits. Bug 3019 covers bind mounts and other namespaces.
 
 ## Tests
 

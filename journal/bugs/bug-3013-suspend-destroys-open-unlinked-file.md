@@ -25,8 +25,8 @@ file must be free 2 s after a cut holder's expiry.
 
 ## What remains
 
-An expiry without a suspend still destroys such files (bug 61). An `O_PATH` descriptor or working directory is retained only if its
-object has had no name for 2 s before the suspend.
+An expiry without a suspend still destroys such files (bug 61). An `O_PATH` descriptor or a directory is retained only if its
+object has no name at the suspend (bug 3421).
 
 ## Tests
 

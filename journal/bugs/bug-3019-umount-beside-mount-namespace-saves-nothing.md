@@ -1,27 +1,39 @@
 # Bug 3019: umount beside mount namespace saves nothing
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), in 0.4.0.
 
 ## Symptom
 
-`umount` without the package's helper saves nothing while another mount namespace has a copy. The manual admits it, and no
-complete fix is known.
+`umount` without the package's helper saved nothing while another mount namespace or a bind mount had the file system.
 
 ## Cause
 
-While another namespace has a copy, `umount(2)` only detaches one mount. The kernel sends DESTROY with the last reference, calls `umount_begin` only for `MNT_FORCE`, and does not revalidate the root of a FUSE
-mount. So the daemon receives nothing before the call returns.
+`umount(2)` then only detaches one mount. The kernel sends DESTROY with the last reference, calls `umount_begin` only for `MNT_FORCE`, and does not revalidate the root of a FUSE
+mount. So the daemon received nothing before the call returned.
+
+## Fix
+
+`cleanup_mnt` has one more step that waits for a file system: it closes each process accounting file that was opened through that mount (`acct_pin_kill` in `kernel/acct.c`).
+That close sends a FLUSH, and the file does not keep the mount busy. The child process `unmount-hook` therefore makes a file without a name the accounting file of its own PID namespace.
+The daemon treats the FLUSH like DESTROY. It fails the STATFS of that file, so the kernel writes no record, and the machine's own accounting is unaffected.
+
+The hook covers the daemon's mount point. The unmount of a copy waits only if it is the last mount, as on any file system. `mount -o remount,ro` without the helper saves, and ends the hook.
 
 ## Rejected fixes
 
-None was built.
-
-- Watching the mount table starts the save only after the return, so it shortens the window and does not close it.
-- Holding a descriptor of the mount while anything is unsaved makes `umount` fail with `EBUSY`. The daemon cannot tell beforehand whether a copy will remain, so every `umount` just after a change would fail.
+- Watching the mount table starts the save only after the return.
+- Holding a descriptor while anything is unsaved makes every `umount` just after a change fail with `EBUSY`.
 - Saving each mutation while a copy exists would end local speed on most machines with systemd.
 
 ## Tests
 
-`tests/reproducers/leads/umount_beside_mount_namespace_saves_nothing.py`
+`tests/reproducers/leads/umount_beside_mount_namespace_saves_nothing.py`, and `test_umount_beside_a_bind_mount_waits_for_the_save` in `tests/cluster/test_mount_shutdown.py`.
+
+`test_call_with_a_relay_waits_for_the_save[umount]` had failed whenever another test's namespace held a copy of its mount.
+
+## Cost
+
+One sleeping process and one PID namespace for each writable mount. The hook needs `CAP_SYS_PACCT` and `CONFIG_BSD_PROCESS_ACCT`, which Debian's kernels have; otherwise the daemon logs a warning.
+`umount -l` of an unused mount point now also waits for a save beside a copy.

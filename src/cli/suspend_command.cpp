@@ -14,9 +14,13 @@ void add_suspend_commands(CLI::App& parent) {
     command->add_option("path", *path, "The mount point")->type_name("PATH")->required();
     set_command_action(*command, [name, path, keeps_session]() -> Result<void> {
       ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(*path));
-      // A daemon of release 0.4.0 would ignore an argument, and end its session.
-      RETURN_IF_ERROR(
-          mount::send_control_request(mount, *keeps_session ? "suspend_keeping_session" : name));
+      // A daemon of release 0.4.0 would ignore an argument, and end its session. It can only flush.
+      Result<nlohmann::json> reply =
+          mount::send_control_request(mount, *keeps_session ? "suspend_keeping_session" : name);
+      if (*keeps_session && !reply && reply.error().code == std::errc::not_supported) {
+        reply = mount::send_control_request(mount, "flush");
+      }
+      RETURN_IF_ERROR(reply);
       return {};
     });
     return command;

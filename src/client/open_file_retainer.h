@@ -19,6 +19,7 @@ class OpenFileRetainer {
   // again in the next session, in case this one has expired.
   void release_files(Session& session);
 
+  [[nodiscard]] bool has_retentions() const { return !retentions_.empty(); }
   [[nodiscard]] bool may_be_retained(InodeId inode_id) const;
 
  private:

@@ -112,14 +112,7 @@ void SessionLifeCycle::shut_down(std::function<void(Result<void>)> on_done) {
   operations_.run_operation([this](Operation& operation) {
     const Result<void> result = operation.flush_mutations();
     if (result || result.error().code != kWouldBlock) {
-      runtime_.post_task(lifetime_.guard_callback([this] {
-        if (session_) {
-          retainer_.release_files(*session_);
-          session_->publisher.flush_files([this] { close_session("the client shut down"); });
-        } else {
-          finish_shutdown();
-        }
-      }));
+      runtime_.post_task(lifetime_.guard_callback([this] { close_last_session(); }));
     }
   });
 }
@@ -146,8 +139,10 @@ SessionSuspender::Handlers SessionLifeCycle::make_suspender_handlers() {
 std::vector<InodeId> SessionLifeCycle::list_open_files() const {
   std::vector<InodeId> inode_ids;
   for (const auto& [inode_id, count] : references_) {
+    const Inode* inode = session_->cache.peek_inode(inode_id);
     if (callbacks_.upper_cache == nullptr || !options_.knows_open_files ||
         callbacks_.upper_cache->is_file_open(inode_id) ||
+        (inode != nullptr && inode->is_orphan()) ||
         session_->relinquisher.is_reported_orphan(inode_id) ||
         retainer_.may_be_retained(inode_id)) {
       inode_ids.push_back(inode_id);
@@ -253,6 +248,9 @@ void SessionLifeCycle::start_session(OpenedSession opened) {
     callbacks_.on_session_opened(session_id);
   }
   operations_.retry_operations();
+  if (gate_.is_shutting_down) {
+    runtime_.post_task(session_lifetime_.guard_callback([this] { close_last_session(); }));
+  }
 }
 
 SessionEnvironment SessionLifeCycle::make_environment() {
@@ -490,6 +488,18 @@ void SessionLifeCycle::invalidate_upper_cache(Task on_done) {
     runtime_.post_task(std::move(on_done));
   } else {
     callbacks_.upper_cache->invalidate_ranges({kAllKeys}, std::move(on_done));
+  }
+}
+
+void SessionLifeCycle::close_last_session() {
+  if (session_) {
+    retainer_.release_files(*session_);
+    session_->publisher.flush_files([this] { close_session("the client shut down"); });
+  } else if (!retainer_.has_retentions() || gate_.call_error) {
+    finish_shutdown();
+  } else if (!opener_) {
+    is_suspended_ = false;
+    open_session();
   }
 }
 

@@ -77,6 +77,8 @@ class SessionLifeCycle {
   void release_session(Sequence committed_sequence);
   void record_discarded_epochs(Sequence committed_sequence);
   void invalidate_upper_cache(Task on_done);
+  // Ends the retentions first, for which it may need a new session.
+  void close_last_session();
   void finish_shutdown();
 
   Runtime& runtime_;

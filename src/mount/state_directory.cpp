@@ -1,6 +1,7 @@
 #include "mount/state_directory.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -16,6 +17,8 @@ namespace epochfs::mount {
 namespace {
 
 constexpr std::string_view kSessionFileName = "session";
+// Names the mount point of the lock's holder, and is empty until that has mounted.
+constexpr std::string_view kMountPathFileName = "mount-path";
 constexpr std::string_view kFormatName = "epochfs-session";
 constexpr uint32_t kFormatVersion = 1;
 constexpr Duration kLockRetryInterval = std::chrono::milliseconds(20);
@@ -54,10 +57,42 @@ Result<void> restrict_to_owner(const FileDescriptor& directory, const std::files
   return {};
 }
 
+bool is_locked(const Result<StateDirectory>& state) {
+  return !state && state.error().code == std::errc::device_or_resource_busy;
+}
+
+std::filesystem::path get_subdirectory_path(const std::filesystem::path& path, int number) {
+  return path / fmt::format("remount-{}", number);
+}
+
+// Releases up to 0.4.0 record no mount point.
+bool may_have_been_mounted_at(const std::filesystem::path& path,
+                              const std::filesystem::path& mount_path) {
+  const Result<std::string> text = read_whole_file(path / kMountPathFileName);
+  return text ? *text == mount_path.string()
+              : text.error().code == std::errc::no_such_file_or_directory;
+}
+
 }  // namespace
 
 Result<StateDirectory> StateDirectory::open_path(const std::filesystem::path& path,
+                                                 const std::filesystem::path& mount_path,
                                                  Duration lock_timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + lock_timeout;
+  Result<StateDirectory> state = lock_directory(path);
+  while (is_locked(state) && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kLockRetryInterval);
+    state = lock_directory(path);
+  }
+  if (state) {
+    state->record_mount_path({});
+    state->remove_unused_subdirectory_caches();
+  }
+  return is_locked(state) && may_have_been_mounted_at(path, mount_path) ? lock_subdirectory(path)
+                                                                        : std::move(state);
+}
+
+Result<StateDirectory> StateDirectory::lock_directory(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
   std::filesystem::create_directories(absolute_path, error);
@@ -66,15 +101,47 @@ Result<StateDirectory> StateDirectory::open_path(const std::filesystem::path& pa
     return make_system_error(fmt::format("cannot open state directory {:?}", path.string()));
   }
   RETURN_IF_ERROR(restrict_to_owner(lock, path));
-  const auto deadline = std::chrono::steady_clock::now() + lock_timeout;
-  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (std::chrono::steady_clock::now() >= deadline) {
-      return make_error(std::errc::device_or_resource_busy,
-                        "state directory {:?} is in use by another mount", path.string());
-    }
-    std::this_thread::sleep_for(kLockRetryInterval);
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) {
+    return StateDirectory(std::move(absolute_path), std::move(lock));
   }
-  return StateDirectory(std::move(absolute_path), std::move(lock));
+  if (errno != EWOULDBLOCK) {
+    return make_system_error(fmt::format("cannot lock state directory {:?}", path.string()));
+  }
+  return make_error(std::errc::device_or_resource_busy,
+                    "state directory {:?} is in use by another mount", path.string());
+}
+
+Result<StateDirectory> StateDirectory::lock_subdirectory(const std::filesystem::path& path) {
+  Result<StateDirectory> state = lock_directory(get_subdirectory_path(path, 1));
+  for (int number = 2; is_locked(state); ++number) {
+    state = lock_directory(get_subdirectory_path(path, number));
+  }
+  if (!state) {
+    return state;
+  }
+  spdlog::warn("the daemon of an earlier mount still runs; using state directory {:?}",
+               state->path_.string());
+  // Without them, the new mount would trust a revoked server.
+  if (const auto text = read_whole_file(path / state->get_revocation_path().filename())) {
+    RETURN_IF_ERROR(replace_file(state->get_revocation_path(), *text));
+  }
+  return state;
+}
+
+void StateDirectory::remove_unused_subdirectory_caches() const {
+  std::error_code error;
+  for (int number = 1; exists(get_subdirectory_path(path_, number), error); ++number) {
+    if (const Result<StateDirectory> state = lock_directory(get_subdirectory_path(path_, number))) {
+      remove_all(state->get_disk_cache_path(), error);
+    }
+  }
+}
+
+void StateDirectory::record_mount_path(const std::filesystem::path& mount_path) const {
+  if (const Result<void> result = replace_file(path_ / kMountPathFileName, mount_path.string());
+      !result) {
+    spdlog::warn("cannot record the mount point: {}", result.error().message);
+  }
 }
 
 Result<SessionId> StateDirectory::read_session_id() const {

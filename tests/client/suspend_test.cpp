@@ -151,6 +151,13 @@ TEST_P(Suspend, FreesAFileThatWasClosedDuringTheSuspension) {
   EXPECT_FALSE(is_file_allocated());
 }
 
+TEST_P(Suspend, FreesTheFilesOfAClientThatShutsDownDuringTheSuspension) {
+  ASSERT_OK(laptop_.unlink_file("/d/file"));
+  ASSERT_OK(suspend_client(laptop_));
+  ASSERT_OK(laptop_.shut_down());
+  EXPECT_FALSE(is_file_allocated());
+}
+
 TEST_P(Suspend, FreesTheFilesOfAClientThatDoesNotReturnWithinAWeek) {
   ASSERT_OK(suspend_client(laptop_));
   laptop_.crash_client();

@@ -12,6 +12,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 
 import pytest
 from harness import TIMEOUT_SECONDS, is_daemon_stopped, run_epochfs, wait_until
@@ -138,7 +139,11 @@ def test_the_watchdog_needs_no_process_for_each_dirty_file(start_cluster):
     file_count = 50
     (mount,) = start_cluster(**CLUSTER_OPTIONS, mounts=1).mounts
     daemon_id = get_mount_status(mount)["daemon_pid"]
-    (watchdog_id,) = list_child_ids(daemon_id)
+    (watchdog_id,) = (
+        child_id
+        for child_id in list_child_ids(daemon_id)
+        if Path(f"/proc/{child_id}/comm").read_text() == "fuse-watchdog\n"
+    )
     with ExitStack() as stack:
         create_dirty_mappings(stack, mount, file_count)
         os.kill(daemon_id, signal.SIGSTOP)

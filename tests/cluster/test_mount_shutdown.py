@@ -98,6 +98,39 @@ def test_call_with_a_relay_waits_for_the_save(start_cluster, call):
     assert os.listdir(cluster.mounts[1]) == ["directory"]
 
 
+@pytest.mark.parametrize("sync_mode", ["auto", "relay"])
+def test_umount_beside_a_bind_mount_waits_for_the_save(start_cluster, tmp_path, sync_mode):
+    cluster = start_cluster(**SMALL_CLUSTER, mount_options=f"sync={sync_mode},fold_time=1h")
+    copy = tmp_path / "copy"
+    copy.mkdir()
+    subprocess.run(["mount", "--bind", cluster.mounts[0], copy], check=True)
+    try:
+        (cluster.mounts[0] / "directory").mkdir()
+        (cluster.mounts[0] / "directory/first").mkdir()
+        cluster.partition("mount-0")
+        (cluster.mounts[0] / "directory/second").mkdir()  # No periodic write-back can save it.
+        with subprocess.Popen(["umount", "-ic", cluster.mounts[0]]) as process:
+            time.sleep(1)
+            early_status = process.poll()
+            cluster.heal()
+
+        assert (early_status, process.returncode) == (None, 0)
+        assert get_unsaved_count(copy) == 0
+        assert sorted(os.listdir(copy / "directory")) == ["first", "second"]
+    finally:
+        subprocess.run(["umount", "-icl", copy], check=True)
+
+
+def test_umount_of_a_committed_mount_waits_for_no_statfs(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.mounts[0].stat()
+    cluster.partition("mount-0")
+    try:
+        subprocess.run(["umount", "-i", cluster.mounts[0]], check=True, timeout=TIMEOUT_SECONDS)
+    finally:
+        cluster.heal()
+
+
 @pytest.mark.parametrize(
     "initial_signals, later_signal, is_abandoned",
     [

@@ -10,7 +10,9 @@ namespace {
 
 class StateDirectoryTest : public testing::Test {
  protected:
-  Result<StateDirectory> open_directory() { return StateDirectory::open_path(path, {}); }
+  Result<StateDirectory> open_directory(const char* mount_path = "/mnt") {
+    return StateDirectory::open_path(path, mount_path, {});
+  }
 
   TemporaryDirectory temporary;
   std::filesystem::path path = temporary.get_path() / "state";
@@ -26,6 +28,34 @@ TEST_F(StateDirectoryTest, RemembersTheSessionPrivately) {
 TEST_F(StateDirectoryTest, AdmitsOneMount) {
   const Result<StateDirectory> first = open_directory();
   EXPECT_EQ(open_directory().error().code, std::errc::device_or_resource_busy);
+}
+
+TEST_F(StateDirectoryTest, RefusesAnotherMountPoint) {
+  const Result<StateDirectory> first = open_directory();
+  first->record_mount_path("/mnt");
+  EXPECT_EQ(open_directory("/other").error().code, std::errc::device_or_resource_busy);
+}
+
+TEST_F(StateDirectoryTest, SharesOnlyRevocationsWithLaterMountsOfItsMountPoint) {
+  const Result<StateDirectory> first = open_directory();
+  first->record_mount_path("/mnt");
+  ASSERT_TRUE(first->write_session_id(make_id(3, 9)));
+  ASSERT_TRUE(replace_file(first->get_revocation_path(), "list"));
+  const Result<StateDirectory> second = open_directory();
+  EXPECT_EQ(second->get_path(), path / "remount-1");
+  EXPECT_EQ(second->read_session_id(), 0);
+  EXPECT_EQ(read_whole_file(second->get_revocation_path()), "list");
+  std::filesystem::remove(path / "mount-path");  // As with a daemon of release 0.4.0.
+  EXPECT_EQ(open_directory()->get_path(), path / "remount-2");
+}
+
+TEST_F(StateDirectoryTest, RemovesTheCachesOfEndedRemounts) {
+  const Result<StateDirectory> running = StateDirectory::open_path(path / "remount-1", "/mnt", {});
+  create_directories(running->get_disk_cache_path());
+  create_directories(path / "remount-2/disk-cache");
+  ASSERT_TRUE(open_directory());
+  EXPECT_TRUE(exists(running->get_disk_cache_path()));
+  EXPECT_FALSE(exists(path / "remount-2/disk-cache"));
 }
 
 TEST_F(StateDirectoryTest, RefusesDamageAndUnknownVersions) {

@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "fuse/transport/kernel_protocol.h"
 #include "fuse/transport/raw_messages.h"
 
 namespace epochfs::fuse {
@@ -54,7 +55,9 @@ FileDescriptor store_to_page(const MountLocator& locator, uint64_t node_id,
 
 bool ErrorFile::try_to_serve_request(const char* request, std::string& replies) {
   const auto header = load_struct<fuse_in_header>(request);
-  if (header.nodeid != kFailingNodeId && header.nodeid != kDeferringNodeId) {
+  const bool is_hook = header.nodeid == kUnmountHookNodeId;
+  if (is_hook ? header.opcode == FUSE_FLUSH
+              : header.nodeid != kFailingNodeId && header.nodeid != kDeferringNodeId) {
     return false;
   }
   const auto send_reply = [&](int error_number, std::string_view body = {}) {
@@ -73,13 +76,13 @@ bool ErrorFile::try_to_serve_request(const char* request, std::string& replies) 
       send_reply(0, get_struct_bytes(fuse_attr_out{.attr = attributes}));
       break;
     case FUSE_OPEN:
-      send_reply(0, get_struct_bytes(fuse_open_out{.open_flags = FOPEN_NOFLUSH}));
+      send_reply(0, get_struct_bytes(fuse_open_out{.open_flags = is_hook ? 0U : FOPEN_NOFLUSH}));
       break;
     case FUSE_READ:
       send_reply(0, get_struct_bytes('\0'));
       break;
     case FUSE_WRITE:
-      if (header.nodeid == kFailingNodeId) {
+      if (header.nodeid != kDeferringNodeId) {
         send_reply(EIO);
       } else if (is_deferring_) {
         deferred_request_id_ = header.unique;

@@ -20,7 +20,8 @@ namespace epochfs::fuse {
 // byte that have no name, and that the daemon opens by handle. All methods are thread-safe.
 class ErrorFile {
  public:
-  // Returns false if `request` is for another inode. Appends the reply, if any, to `replies`.
+  // Returns false if `request` is for another inode. Appends the reply, if any, to `replies`. Also
+  // serves kUnmountHookNodeId, except for its FLUSH.
   [[nodiscard]] bool try_to_serve_request(const char* request, std::string& replies);
 
   // The remaining methods send requests to the mount, and have no effect if it is unreachable or

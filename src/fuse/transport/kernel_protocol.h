@@ -14,6 +14,7 @@
 
 #include "base/units.h"
 #include "fuse/transport/libfuse.h"
+#include "model/identifiers.h"
 
 // The parts of the FUSE wire protocol that libfuse 3.14 does not expose.
 
@@ -24,6 +25,9 @@ inline constexpr size_t kRequestBufferBytes = kMiB + 4 * kKiB;
 
 // The handle of the daemon's own OPEN, and of an FSYNCDIR that stands for a SYNCFS or DESTROY.
 inline constexpr uint64_t kDaemonFileHandle = UINT64_MAX;
+
+// A file without a name, whose FLUSH stands for an unmount. No cluster has this many shards.
+inline constexpr uint64_t kUnmountHookNodeId = make_id(UINT16_MAX, 3);
 
 // Added to the flags of a SETXATTR unless the kernel asks to clear the set-group-ID bit.
 inline constexpr int kKeepSetGroupIdFlag = 1 << 30;
@@ -68,8 +72,8 @@ class DispatchScope {
   void write_replies(
       absl::FunctionRef<void(pid_t waiting_thread_id, std::string_view)> write_reply);
 
-  // Turns a SYNCFS or DESTROY into an FSYNCDIR, and FUSE_ROOT_ID into `root_id`. Gives a SETXATTR
-  // the layout that libfuse expects. Returns the size of the request.
+  // Turns a SYNCFS, a DESTROY or the FLUSH of kUnmountHookNodeId into an FSYNCDIR, and FUSE_ROOT_ID
+  // into `root_id`. Gives a SETXATTR the layout that libfuse expects. Returns the request's size.
   size_t translate_request(uint64_t root_id);
   [[nodiscard]] char* get_request() const { return buffer_; }
   [[nodiscard]] uint32_t get_opcode() const;

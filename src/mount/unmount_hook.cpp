@@ -1,0 +1,75 @@
+#include "mount/unmount_hook.h"
+
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <csignal>
+#include <tuple>
+
+#include "base/thread_start.h"
+#include "fuse/transport/kernel_protocol.h"
+
+namespace epochfs::mount {
+namespace {
+
+// Sends the error number of acct(2) to `socket`. Follows the fork of a process with threads, so it
+// makes only async-signal-safe calls.
+[[noreturn]] void hold_accounting_file(int file, int socket) {
+  setsid();
+  prctl(PR_SET_NAME, "unmount-hook");
+  std::ignore = chdir("/");
+  dup2(socket, STDIN_FILENO);
+  dup2(file, STDOUT_FILENO);
+  close_range(STDOUT_FILENO + 1, UINT32_MAX, 0);  // The FUSE device would prevent an abort.
+  const int error_number = acct("/proc/self/fd/1") == 0 ? 0 : errno;
+  close(STDOUT_FILENO);
+  if (char byte = 0; write(STDIN_FILENO, &error_number, sizeof(error_number)) > 0) {
+    std::ignore = TEMP_FAILURE_RETRY(read(STDIN_FILENO, &byte, 1));
+  }
+  _exit(0);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<UnmountHook>> UnmountHook::start(const fuse::MountLocator& locator) {
+  const FileDescriptor file =
+      locator.open_inode(fuse::kUnmountHookNodeId, fuse::kUnmountHookNodeId, /*thread_id=*/0);
+  std::array<int, 2> ends{};
+  if (!file.is_valid() || socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    return make_system_error("cannot open the accounting file");
+  }
+  FileDescriptor socket(ends[0]);
+  FileDescriptor child_socket(ends[1]);
+  Result<pid_t> process_id;
+  // unshare applies to all later children of its thread.
+  start_required_thread([&](const auto&) {
+    process_id = unshare(CLONE_NEWPID) == 0 ? fork() : -1;
+    if (*process_id == 0) {
+      hold_accounting_file(file.get(), child_socket.get());
+    } else if (*process_id < 0) {
+      process_id = make_system_error("cannot start a process in a new PID namespace");
+    }
+  }).join();
+  RETURN_IF_ERROR(process_id);
+  std::unique_ptr<UnmountHook> hook(new UnmountHook(*process_id, std::move(socket)));
+  child_socket = {};
+  int error_number = ECHILD;
+  std::ignore = TEMP_FAILURE_RETRY(read(hook->socket_.get(), &error_number, sizeof(error_number)));
+  if (error_number != 0) {
+    errno = error_number;
+    return make_system_error("acct(2) failed");
+  }
+  return hook;
+}
+
+UnmountHook::~UnmountHook() {
+  kill(process_id_, SIGKILL);
+  waitpid(process_id_, nullptr, 0);
+}
+
+}  // namespace epochfs::mount

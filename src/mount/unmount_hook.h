@@ -1,0 +1,39 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+#include <utility>
+
+#include "base/file_descriptor.h"
+#include "base/result.h"
+#include "fuse/transport/mount_locator.h"
+
+namespace epochfs::mount {
+
+// Makes the unmount of the daemon's mount point wait for a save, even if the file system has other
+// mounts. The kernel sends DESTROY only for the last one.
+//
+// The removal of a mount closes each accounting file that was opened through it, and waits for the
+// FLUSH. Unlike a descriptor, such a file does not keep the mount busy; see acct(2). So a child
+// process makes a file without a name the accounting file of a new PID namespace. That namespace
+// has no other process, and the kernel writes no record.
+class UnmountHook {
+ public:
+  // The mount must be writable and serve requests. Needs CAP_SYS_PACCT.
+  [[nodiscard]] static Result<std::unique_ptr<UnmountHook>> start(
+      const fuse::MountLocator& locator);
+  UnmountHook(const UnmountHook&) = delete;
+  UnmountHook& operator=(const UnmountHook&) = delete;
+  // Ends the child. Waits for the reply to the FLUSH, unless the connection is aborted.
+  ~UnmountHook();
+
+ private:
+  UnmountHook(pid_t process_id, FileDescriptor socket)
+      : process_id_(process_id), socket_(std::move(socket)) {}
+
+  pid_t process_id_;
+  FileDescriptor socket_;  // The child exits when it is closed.
+};
+
+}  // namespace epochfs::mount
