@@ -195,6 +195,7 @@ class PageCacheRace : public testing::TestWithParam<int> {
   void check_load_beside_truncations(CallInterface interface);
   void check_preempted_extension(CallInterface interface);
   bool is_misplaced_append_visible(bool has_faulted, bool has_own_handle);
+  void check_store_during_misplaced_append(const Task& after_store);
 
   // Reads while the truncating thread has received its reply and has not applied it.
   void check_read_during_truncation() {
@@ -414,9 +415,65 @@ TEST_P(PageCacheRace, TheFirstPageFaultBesideAnotherHandleDoesNotShowAMisplacedA
   EXPECT_FALSE(is_misplaced_append_visible(/*has_faulted=*/false, /*has_own_handle=*/true));
 }
 
-// Shows bug 3222, and therefore fails.
-TEST_P(PageCacheRace, DISABLED_TheFirstPageFaultDoesNotShowAMisplacedAppend) {
-  EXPECT_FALSE(is_misplaced_append_visible(/*has_faulted=*/false, /*has_own_handle=*/false));
+TEST_P(PageCacheRace, TheFirstPageFaultDoesNotShowAMisplacedAppend) {
+  const bool is_visible =
+      is_misplaced_append_visible(/*has_faulted=*/false, /*has_own_handle=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_visible) << "bug 3222", "bug 3222");
+}
+
+// The append takes its offset before the other mount's write. A first store to the last page
+// follows its admission, and `after_store` runs before the append has sent its WRITE.
+void PageCacheRace::check_store_during_misplaced_append(const Task& after_store) {
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, 4)); });
+  join_threads();
+  bool is_extended = false;
+  bool is_admitted = false;
+  bool is_copied = false;
+  bool is_stored = false;
+  start_thread(0ms, [&](Thread& thread) {
+    thread.before_announcement = [&] {
+      get_scheduler().wait_until("extension", [&] { return is_extended; });
+    };
+    thread.before_copy = [&] {
+      is_admitted = true;
+      get_scheduler().sleep_for(kSchedulingDelay);
+    };
+    thread.after_copy = [&] {
+      is_copied = true;
+      get_scheduler().wait_until("store", [&] { return is_stored; });
+    };
+    file_.handle->info.flags |= O_APPEND;
+    EXPECT_THAT(write_file(file_, 0, "c"), Succeeds());
+  });
+  start_thread(0ms, [&](Thread& thread) {
+    get_scheduler().wait_until("admission", [&] { return is_admitted; });
+    thread.system_call = "-1 1 1";  // A page fault.
+    EXPECT_EQ(load_byte(0), 'a');
+    get_scheduler().wait_until("copy", [&] { return is_copied; });
+    store_byte(0, 's');
+    write_back_pages(file_.get_inode(), kAllPageIndexes);
+    after_store();
+    is_stored = true;
+  });
+  cluster_.run_for(1ms);
+  EXPECT_THAT(remote_.write_file("/d/file", 4, "b"), Succeeds());
+  start_thread(0ms, [&](Thread&) {
+    EXPECT_THAT(stat_file(file_), Succeeds());  // Raises the kernel's size.
+    is_extended = true;
+  });
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file").value(), "saaabc");
+}
+
+TEST_P(PageCacheRace, AWriteBackThatOvertakesAMisplacedAppendOmitsItsBytes) {
+  check_store_during_misplaced_append([] {});
+}
+
+TEST_P(PageCacheRace, AFillHasTheStoresOfADeferredWriteBack) {
+  check_store_during_misplaced_append([&] {
+    invalidate_pages(file_.get_inode(), kAllPageIndexes);
+    EXPECT_EQ(load_byte(0), 's');
+  });
 }
 
 TEST_P(PageCacheRace, AWriteBackDuringAnExtendingWriteIsNotCroppedAtAnOutdatedSize) {

@@ -22,6 +22,12 @@
 #include "fuse/process/write_calls.h"
 
 namespace epochfs::fuse {
+namespace {
+
+// Each drop in exclude_readers admits further fills, which read-aheads can request without end.
+constexpr uint8_t kMaxDropCount = 200;
+
+}  // namespace
 
 Result<bool> WriteCoherence::announce_write(Request& request, client::Operation& operation,
                                             InodeId inode_id) {
@@ -175,7 +181,7 @@ Result<bool> WriteCoherence::prepare_announced_write(Request& request, client::O
       std::ranges::any_of(state.ungated_thread_ids,
                           [&](const auto& entry) { return entry.second != request.thread_id; }) ||
       (may_have_readers && may_have_storing_handle);
-  if (request.may_be_misplaced && may_expose_copy) {
+  if (request.may_be_misplaced && (may_expose_copy || request.page_drop_count > kMaxDropCount)) {
     PROBE("fuse.append_refused");
     refuse_announced_write(request, inode_id, std::errc::interrupted);
     return false;
@@ -259,7 +265,6 @@ void WriteCoherence::forget_handle(InodeId inode_id, uint64_t file_handle) {
 // The call may copy its data over that of another client, below the kernel's size. New reads wait
 // until it has returned. This drops the pages until the earlier reads request no more of them.
 Result<void> WriteCoherence::exclude_readers(Request& request, InodeId inode_id) {
-  constexpr uint8_t kMaxDropCount = 8;  // A mapping can request pages without end.
   const std::array resizes{resizes_.find_locked_resize(inode_id),
                            resizes_.find_refresh_resize(inode_id),
                            resizes_.find_announced_write(inode_id)};
@@ -270,8 +275,7 @@ Result<void> WriteCoherence::exclude_readers(Request& request, InodeId inode_id)
     };
     return other.kind == RequestKind::kPageFill && std::ranges::none_of(resizes, may_be_followed);
   };
-  if (request.page_drop_count < kMaxDropCount &&
-      requests_.has_held_request(inode_id, is_independent_fill)) {
+  if (requests_.has_held_request(inode_id, is_independent_fill)) {
     request.excludes_fills = false;
     requests_.resume_activity_waiters(inode_id);
     return requests_.poll_request(request);
@@ -282,12 +286,18 @@ Result<void> WriteCoherence::exclude_readers(Request& request, InodeId inode_id)
   PROBE("fuse.append_excludes_readers");
   ++request.page_drop_count;
   replies_.invalidate_attributes(inode_id);
-  const absl::btree_set<pid_t>& thread_ids = append_states_[inode_id].reading_thread_ids;
-  replies_.invalidate_inodes(
-      {}, {thread_ids.begin(), thread_ids.end()},
-      [this, inode_id, resume = requests_.make_resume_task(request)](const std::vector<InodeId>&) {
-        pages_.drop_pages(inode_id, kAllPages, resume);
-      });
+  const absl::btree_set<pid_t>& reader_ids = append_states_[inode_id].reading_thread_ids;
+  const auto follow_readers =
+      [this, thread_ids = std::vector(reader_ids.begin(), reader_ids.end())](const Task& on_done) {
+        replies_.invalidate_inodes({}, thread_ids,
+                                   [on_done](const std::vector<InodeId>&) { on_done(); });
+      };
+  // A read that has slept during the first wait requests a page before the second one ends.
+  const Task follow_fills = [this, inode_id, resume = requests_.make_resume_task(request)] {
+    requests_.get_background_queue().run_after_queued_requests(inode_id, resume);
+  };
+  follow_readers(
+      [=, this] { pages_.drop_pages(inode_id, kAllPages, [=] { follow_readers(follow_fills); }); });
   return tl::unexpected(Error{kPostponed});
 }
 

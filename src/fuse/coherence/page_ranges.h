@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -13,6 +14,11 @@ namespace epochfs::fuse {
 
 inline bool are_overlapping(const ByteRange& first, const ByteRange& second) {
   return first.begin < second.end && second.begin < first.end;
+}
+
+inline std::optional<ByteRange> intersect_ranges(const ByteRange& first, const ByteRange& second) {
+  const ByteRange range{std::max(first.begin, second.begin), std::min(first.end, second.end)};
+  return range.begin < range.end ? std::optional(range) : std::nullopt;
 }
 
 inline bool overlaps_any(const std::vector<ByteRange>& ranges, const ByteRange& range) {

@@ -188,6 +188,8 @@ bool RequestTracker::has_held_request(InodeId file_id,
 void RequestTracker::resume_request(const RequestPointer& request, std::errc code) {
   if (request->is_access_update) {
     watches_.run_access_update(std::static_pointer_cast<AccessUpdate>(request));
+  } else if (request->is_deferred()) {
+    writes_.resume_deferred_write_back(request, code);
   } else {
     resume_request_(request, code);
   }

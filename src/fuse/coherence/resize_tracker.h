@@ -39,6 +39,7 @@ struct Resize {
   std::optional<KernelAttributes> attributes;  // In the reply to a SETATTR.
   bool keeps_size = false;                     // That reply has the kernel's size, under a lease.
   bool is_misplaced = false;                   // It is an announced append at an outdated size.
+  bool has_unknown_data = false;               // It may have copied bytes that no WRITE has shown.
   uint64_t probed_sequence = 0;                // `request_sequence` at the last probe.
   uint64_t stored_size_bytes = 0;              // See follow_local_extension.
   bool has_loaded_buffer = false;              // See load_write_buffer.
@@ -102,6 +103,7 @@ class ResizeTracker : CoherenceContext {
   void set_punch(InodeId inode_id, const std::shared_ptr<const Punch>& punch) {
     locked_resizes_.at(inode_id).punch = punch;
   }
+  void set_unknown_data(InodeId inode_id, bool is_unknown);
   void set_unknown_range(InodeId inode_id, bool is_unknown);
   void record_lost_session();
   // Makes drains wait briefly for the next write of the file, which may repeat a refused one.

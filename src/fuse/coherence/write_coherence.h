@@ -79,6 +79,15 @@ class WriteCoherence : CoherenceContext {
   // Reports the end of a refresh for which `waiters` have waited.
   void record_refresh_waiters(InodeId inode_id, const std::vector<RequestPointer>& waiters);
 
+  // deferred_write_backs.cpp
+  void resume_deferred_write_back(const RequestPointer& write_back, std::errc code);
+  // Must succeed before a save of the file, or a read that bypasses its pages.
+  Result<void> follow_deferred_write_backs(Request& request, InodeId inode_id);
+  // Whether a deferred write-back no longer waits for its append. Each request of the file follows
+  // it.
+  [[nodiscard]] bool has_due_write_back(InodeId inode_id) const;
+  void add_deferred_data(const Request& fill, std::string& data) const;
+
   // write_space.cpp
   bool release_stalled_write(InodeId inode_id);
 
@@ -166,6 +175,11 @@ class WriteCoherence : CoherenceContext {
                                        InodeId inode_id);
   void refuse_announced_write(const Request& request, InodeId inode_id, std::errc code);
   Result<void> exclude_readers(Request& request, InodeId inode_id);
+
+  // deferred_write_backs.cpp
+  [[nodiscard]] const Resize* find_overtaken_append(const Request& write_back) const;
+  void defer_write_back(const Request& write_back, std::string_view data);
+  Result<void> follow_overtaken_append(Request& write_back);
 
   // write_space.cpp
   Result<void> find_write_range(Request& request, InodeId inode_id);

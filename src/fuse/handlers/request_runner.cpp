@@ -119,7 +119,9 @@ void RequestRunner::run_attempt(const FuseRequestPointer& request, client::Opera
   }
   request->is_replayed = operation.get_pending_mutation() != nullptr;
   RequestTracker& requests = coherence_.get_requests();
-  const bool must_wait = client_.is_updating_open_files() && may_show_later_epoch(*request) &&
+  const bool must_wait = ((client_.is_updating_open_files() && may_show_later_epoch(*request)) ||
+                          (!request->is_applied && coherence_.get_writes().has_due_write_back(
+                                                       request->addressed_inode_id))) &&
                          !requests.is_own_request(*request);
   Result<void> result =
       must_wait ? requests.poll_request(*request) : request->body(*request, operation);

@@ -233,6 +233,9 @@ Result<void> write_through_pages(const File& file, uint64_t offset, std::string_
     is_last_page_locked = page.is_locked = !page.is_valid;
     size_bytes += part.size();
   }
+  if (const Task& after_copy = inode.machine.scheduler.get_current_thread().after_copy) {
+    after_copy();
+  }
   wait_for_write_back(inode, get_page_range(offset, offset + size_bytes));
   const Result<FuseReply> reply = inode.machine.connection.send_request(
       fmt::format("WRITE {:x} cached offset={} bytes={}", inode.id, offset, size_bytes),

@@ -42,6 +42,7 @@ struct Thread {
   // Optional. They run in a cached write, once it has taken its offset and once it is admitted.
   Task before_announcement;
   Task before_copy;
+  Task after_copy;  // Precedes each WRITE of a cached write.
 
   // What /proc shows.
   uint64_t start_ticks = 0;  // It grows when the thread stands for a successor with its id.

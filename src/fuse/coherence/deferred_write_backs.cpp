@@ -1,0 +1,109 @@
+// Write-backs that overtake the WRITE of an append at an outdated size.
+//
+// That append copies its data over another client's, and a first page fault can map those pages
+// without a refusal. Only the WRITE tells its bytes from the stores, but the kernel sends it after
+// the write-backs of its pages. So such a write-back is answered at once, and stays a held request
+// until that WRITE has arrived.
+
+#include <algorithm>
+#include <memory>
+#include <string>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+#include "fuse/coherence/page_ranges.h"
+
+namespace epochfs::fuse {
+
+// Returns the append whose unknown bytes `write_back` may contain, or null.
+const Resize* WriteCoherence::find_overtaken_append(const Request& write_back) const {
+  const Resize* write = resizes_.find_announced_write(write_back.file_id);
+  return write != nullptr && write->has_unknown_data &&
+                 write->sequence < write_back.arrival_sequence
+             ? write
+             : nullptr;
+}
+
+void WriteCoherence::defer_write_back(const Request& write_back, std::string_view data) {
+  PROBE("fuse.write_back_deferred");
+  const auto deferred = std::make_shared<Request>();
+  static_cast<RequestArguments&>(*deferred) = write_back;
+  deferred->arrival_sequence = write_back.arrival_sequence;
+  deferred->deferred_data = data;
+  ++inodes_.find_inode(write_back.file_id)->change_count;
+  resizes_.watch_announced_write(write_back.file_id);
+  std::ignore = requests_.poll_request(*deferred);
+}
+
+void WriteCoherence::resume_deferred_write_back(const RequestPointer& write_back, std::errc code) {
+  if (code != std::errc{} && write_back->is_tracked) {
+    requests_.finish_request(*write_back, code);
+  }
+  client_->run_operation([this, write_back](client::Operation& operation) {
+    if (!write_back->is_tracked) {
+      return;
+    }
+    const Result<void> result = follow_overtaken_append(*write_back).and_then([&] {
+      return write_back_pages(*write_back, operation, write_back->deferred_data);
+    });
+    const std::errc result_code = result ? std::errc{} : result.error().code;
+    if (result_code != client::kWouldBlock && result_code != kPostponed) {
+      requests_.finish_request(*write_back, result_code);
+    }
+  });
+}
+
+// A recall cannot wait for an append that sleeps on its buffer. The stores are then discarded with
+// an error, because the pages could replace saved data.
+Result<void> WriteCoherence::follow_overtaken_append(Request& write_back) {
+  const InodeId inode_id = write_back.file_id;
+  if (requests_.has_held_request(inode_id, [&](const Request& other) {
+        return other.is_deferred() && other.arrival_sequence < write_back.arrival_sequence;
+      })) {
+    return requests_.poll_request(write_back);
+  }
+  const Resize* write = find_overtaken_append(write_back);
+  if (write == nullptr) {
+    return {};
+  }
+  RETURN_IF_ERROR(resizes_.follow_resize(write_back, inode_id, *write));
+  ASSIGN_OR_RETURN(const SystemCall call, requests_.inspect_thread(write_back, write->thread_id));
+  if (call.kind != SystemCallKind::kRunning && !call.is_write) {
+    resizes_.end_announced_write(inode_id);  // The next holder of the lock hides its return.
+    return {};
+  }
+  if (!call.is_faulting || !recalls_.is_draining(inode_id, Drain::Phase::kPages)) {
+    write_back.resize_sequence = 0;  // Repeats the check for a stall.
+    return requests_.poll_request(write_back);
+  }
+  write_back.refuses_stores = true;
+  return {};
+}
+
+Result<void> WriteCoherence::follow_deferred_write_backs(Request& request, InodeId inode_id) {
+  return requests_.has_held_request(inode_id, &Request::is_deferred)
+             ? requests_.poll_request(request)
+             : Result<void>();
+}
+
+bool WriteCoherence::has_due_write_back(InodeId inode_id) const {
+  return requests_.has_held_request(inode_id, [this](const Request& request) {
+    return request.is_deferred() && find_overtaken_append(request) == nullptr;
+  });
+}
+
+// The append may sleep on `fill`, which therefore gets the content that its pages had.
+void WriteCoherence::add_deferred_data(const Request& fill, std::string& data) const {
+  const uint64_t offset = fill.range.begin;
+  for (const RequestPointer& request : requests_.get_held_requests(fill.file_id)) {
+    if (const std::optional<ByteRange> part =
+            request->is_deferred()
+                ? intersect_ranges(request->range, {offset, offset + data.size()})
+                : std::nullopt) {
+      request->deferred_data.copy(&data[part->begin - offset], part->end - part->begin,
+                                  part->begin - request->range.begin);
+    }
+  }
+}
+
+}  // namespace epochfs::fuse
