@@ -1,24 +1,28 @@
 # Bug 3222: the first page fault or splice of a file shows an append at the old end
 
-Status: open.
+Status: open. The loss of the other mount's record is fixed as [bug 3500](bug-3500-write-back-saves-misplaced-append.md).
 
 Found by a developer (a model), in the kernel model.
 
 ## Symptom
 
-A cached append races with another mount's. A load or splice on its own mount sees the record in place of the other mount's. If a store through an appending descriptor, as from a child process, then dirties that page, and its write-back
-overtakes the WRITE, the other record is lost.
+A cached append races with another mount's. Until it returns, a load or splice on its own mount can see the record in place of the other mount's. A store to those bytes changes the appended record.
 
 ## Cause
 
-The daemon refuses such an append only once it has seen a fill from a page fault, or from a splice through an open handle. The first one can arrive after the append has been admitted. The
-append then sleeps on that page, so the fill must be answered. In 0.4.0 the same held for the first fill of any kind by another thread.
+The daemon refuses such an append only once it has seen a fill from a page fault, or from a splice through an open handle. The first one can follow the append's admission.
+In 0.4.0 the same held for the first fill of any kind by another thread.
 
 ## Tests
 
-`PageCacheRace.DISABLED_TheFirstPageFaultDoesNotShowAMisplacedAppend`
+`tests/reproducers/programs/first_store_saves_misplaced_append.py --exact`
 
-## Fixes left to try
+`PageCacheRace.TheFirstPageFaultDoesNotShowAMisplacedAppend`
 
-Failing that fill turns the wrong answer into `SIGBUS`. For the loss alone, the daemon can keep the previous content of each page that is written back during the append, and restore it when the WRITE shows
-its bytes.
+## Why only a worse bug removes it
+
+The script shows that no request precedes the wrong load: the append has made a whole page valid, and `mmap` and the fault both follow its only earlier request. So the daemon would have to refuse every
+cached append at an outdated size. That was nearly the rule of 0.4.0, and lost a third of a log's lines ([bug 3012](bug-3012-fdopen-log-loses-records.md)). Direct `O_RDWR` descriptors
+were tried and undone ([bug 11](bug-011-direct-read-into-mapping.md)).
+
+For a partial page, the daemon could fail the fill. That turns the wrong answer into `SIGBUS`, and was not built.

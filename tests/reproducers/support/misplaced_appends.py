@@ -24,14 +24,19 @@ class BlockedAppend:
     """Appends `data` to "file" on mount 0. Its buffer is a mapping of mount 2, which is paused.
 
     `extend_file` runs during the recall of the append, and receives a descriptor of mount 1. A
-    subprocess would block until resume_append, because it closes a descriptor of mount 2.
+    subprocess would block until resume_append, because it closes a descriptor of mount 2. The
+    append copies the first `resident_bytes` before it blocks.
     """
 
-    def __init__(self, cluster, data, extend_file):
+    def __init__(self, cluster, data, extend_file, resident_bytes=0):
         self.cluster = cluster
         write_file(cluster.get_path(1, "buffer"), data)
         with open(cluster.get_path(2, "buffer"), "rb") as file:
             buffer = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+        if resident_bytes:
+            buffer.madvise(mmap.MADV_RANDOM)
+            buffer[:resident_bytes] = data[:resident_bytes]
+            buffer.madvise(mmap.MADV_NORMAL)
         self.descriptor = os.open(cluster.get_path(0, "file"), os.O_RDWR)
         fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_APPEND)
         self.remote_descriptor = os.open(cluster.get_path(1, "file"), os.O_RDWR)
