@@ -22,3 +22,7 @@ files again at each start and after 4, 8, 16 and up to 1,024 seconds, and forget
 
 `tests/reproducers/core/transient_read_errors_lose_intact_block.py`,
 `StoreDamage.DamageEndsWithTheReadErrors`, `StoreDamage.IntervalOfADamagedCopyDoesNotEndByItself`
+
+## Cost
+
+Damaged intervals and files are read again at growing intervals. It was not measured.

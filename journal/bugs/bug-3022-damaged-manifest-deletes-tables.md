@@ -22,3 +22,7 @@ complete record follows them. The store then moves to `damaged/` as a whole.
 
 `tests/reproducers/core/damaged_manifest_deletes_tables.py`,
 `StoreDamage.NoChangeOfTheManifestDeletesATable`, `StoreDamage.TornRecordOfTheManifestIsNoDamage`
+
+## Cost
+
+Each start reads the MANIFEST once more. It was not measured.

@@ -23,3 +23,7 @@ Failing the fill instead, as for an exhausted overdraft, would make `read` fail 
 ## Tests
 
 `tests/reproducers/permissions/refused_store_fails_whole_mount.py`
+
+## Cost
+
+None is known.

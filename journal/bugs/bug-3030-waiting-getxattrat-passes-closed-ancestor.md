@@ -25,3 +25,7 @@ during the change.
 `tests/reproducers/permissions/waiting_getxattrat_passes_closed_ancestor.py`
 
 `tests/reproducers/permissions/waiting_calls_reach_protected_objects.py` covers io_uring, i386 and `openat2`.
+
+## Cost
+
+An unknown call beneath a changed ancestor is checked again, and can fail where it passed. It was not measured.

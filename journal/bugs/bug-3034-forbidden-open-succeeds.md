@@ -20,3 +20,7 @@ open it to find the daemon; its listing still fails.
 ## Tests
 
 `tests/reproducers/permissions/forbidden_open_succeeds.py`
+
+## Cost
+
+Each `open` evaluates the credential. It was not measured.

@@ -19,3 +19,7 @@ It opens the path in parts. See [bug 3035](bug-3035-parent-path-deletes-file-in-
 ## Tests
 
 `tests/reproducers/scale/moved_deep_directory_keeps_old_parent.py`
+
+## Cost
+
+One further `open` for each `PATH_MAX` of the path. It was not measured.

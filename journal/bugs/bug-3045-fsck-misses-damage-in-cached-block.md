@@ -21,3 +21,7 @@ the MANIFEST and `CURRENT`. The scan of the keys then reads the values from the 
 
 `tests/reproducers/core/fsck_misses_damage_in_cached_block.py`,
 the tests `StoreDamage.Verification*`
+
+## Cost
+
+A scrub or `fsck` reads the tables twice, and empties the store's page cache. It was not measured.

@@ -19,3 +19,7 @@ The root is registered with the watchdog after the first reply with its attribut
 ## Tests
 
 `tests/reproducers/history/first_call_after_pause_gives_eacces.py`
+
+## Cost
+
+None is known.

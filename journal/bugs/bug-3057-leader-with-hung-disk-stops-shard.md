@@ -20,3 +20,7 @@ A member also counts as stopping after 10 s without a finished sync of its log, 
 
 `tests/reproducers/core/leader_with_hung_disk_stops_shard.py`.
 `RaftHealth.LeaderWhoseLogHangsHandsOverOnce`.
+
+## Cost
+
+A leader whose disk takes over 10 s for a sync hands over. It was not measured.

@@ -19,3 +19,7 @@ Nothing cleared `has_lost_entries`.
 ## Tests
 
 `tests/reproducers/core/repaired_logs_stop_shard_at_restart.py`
+
+## Cost
+
+None is known.

@@ -20,3 +20,7 @@ Found by an independent tester (a model), in 0.4.0.
 ## Tests
 
 `tests/reproducers/core/fsck_restarts_damaged_follower.py`
+
+## Cost
+
+A script that expects the last line `clean` sees `incomplete` while a replica is unreadable. It was not measured.

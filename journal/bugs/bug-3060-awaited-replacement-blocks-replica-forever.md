@@ -20,3 +20,7 @@ It waits only while compactions may run, and checks that at each poll.
 
 `tests/reproducers/core/awaited_replacement_blocks_replica_forever.py`,
 `StoreDamage.WriteDoesNotWaitForStoppedCompactions`
+
+## Cost
+
+None is known.

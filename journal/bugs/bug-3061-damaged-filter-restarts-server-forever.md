@@ -22,3 +22,7 @@ after 10 s, if a trial shows that the start can rebuild its tables.
 
 `tests/reproducers/core/damaged_filter_restarts_server_forever.py`,
 `StoreDamage.DamagedFilterIsRebuiltAtTheNextStart`, `RandomDamage`
+
+## Cost
+
+The inspection reads every block of the table. It was not measured.

@@ -19,3 +19,7 @@ RocksDB parses the properties before it verifies their checksum, and Debian buil
 ## Tests
 
 `tests/reproducers/core/damaged_table_properties_abort_server.py`
+
+## Cost
+
+Each open of a table reads its footer and properties once more. It was not measured.

@@ -20,3 +20,7 @@ It counts as impaired instead: it hands over, and campaigns after 3 s without a 
 
 `tests/reproducers/scale/map_change_stops_reads_on_full_disks.py`.
 `RaftHealth.GroupWhoseServersCannotStoreTheMapElectsALeader`.
+
+## Cost
+
+A shard whose disks are all full elects a leader after 3 s. It was not measured.

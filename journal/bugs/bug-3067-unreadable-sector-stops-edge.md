@@ -21,3 +21,7 @@ A replica keeps the readable records after the sector. If the sector covers the 
 
 `tests/reproducers/faults/unreadable_sector_stops_edge.py`.
 `StorageDirectoryTest` covers a sector in the middle and at the end, and an error that ends.
+
+## Cost
+
+A start waits 2 s for an unreadable sector. See also bug 3340. It was not measured.

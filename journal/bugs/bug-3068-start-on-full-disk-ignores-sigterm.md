@@ -19,3 +19,7 @@ The start waited for space with the signal blocked, and only the running server 
 ## Tests
 
 `tests/reproducers/core/start_on_full_disk_ignores_sigterm.py`.
+
+## Cost
+
+None is known.

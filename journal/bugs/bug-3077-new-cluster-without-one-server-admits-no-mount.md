@@ -23,3 +23,7 @@ empty disks cannot tell a new cluster from one whose only copy is on the silent 
 ## Tests
 
 `tests/reproducers/scale/new_cluster_without_one_server_admits_no_mount.py`
+
+## Cost
+
+That of bug 3032.

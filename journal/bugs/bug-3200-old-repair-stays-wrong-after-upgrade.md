@@ -32,3 +32,7 @@ The replacement does not compare the stores first, so it also copies a shard tha
 
 `tests/reproducers/core/old_repair_stays_wrong_after_upgrade.py`, `RaftDamage.StoreWithAnOldRepair*`, `StorageDirectoryTest.Origin*`.
 With `--copied` the script follows the operator's step, which also works without the fix.
+
+## Cost
+
+Each store that 0.4.0 has repaired is copied once, and its old files use space in `damaged/`. It was not measured.

@@ -20,3 +20,7 @@ groups of equal replicas. If the checked replica differs from such a store, the 
 ## Tests
 
 `CheckTest.BlamesNoIntactReplicaIfTheCheckedOneDiffers`, `ReplicaComparison.*`
+
+## Cost
+
+If no trusted store decides, `fsck` names no replica. It was not measured.

@@ -24,3 +24,7 @@ That alone left the scan from `kKeyLimit`, whose interval is empty, in the same 
 ## Tests
 
 `StoreDamage.ScanBeyondATableWithAnUnreadableIndexEnds`
+
+## Cost
+
+None is known.

@@ -20,3 +20,7 @@ The peer also names the end of that damage, and the next attempt begins there.
 ## Tests
 
 `RaftDamage.KeyWithoutAnIntactCopyDoesNotBlockTheRestOfItsInterval`
+
+## Cost
+
+None is known.

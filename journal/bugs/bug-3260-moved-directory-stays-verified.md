@@ -21,3 +21,7 @@ A batch that changes the access record of a verified directory clears the cache.
 ## Tests
 
 `ReachedObject.IsNotWritableByAModifiedClientThatHasMovedItBeneathAnAncestor` in `tests/trust`
+
+## Cost
+
+The batch after such a change asks the shards again. It was not measured.

@@ -19,3 +19,7 @@ It also tests the type, in sessions of format version 5. The character device 0:
 ## Tests
 
 The case with the suffix `WithNumberZero` in `tests/trust/integrity_test.cpp`
+
+## Cost
+
+None is known.

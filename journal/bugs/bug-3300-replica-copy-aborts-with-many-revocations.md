@@ -19,3 +19,7 @@ Once about 140 credentials are revoked, either command ends a server that receiv
 ## Tests
 
 `tests/reproducers/core/replica_copy_aborts_with_many_revocations.py`, also with `--fsck`
+
+## Cost
+
+None is known.

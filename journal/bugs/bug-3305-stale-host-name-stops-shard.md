@@ -19,3 +19,7 @@ Nothing checked which server had accepted a connection. It stayed open, so the n
 ## Tests
 
 `tests/reproducers/core/stale_host_name_stops_shard.py`.
+
+## Cost
+
+`ReplicaHello` has one more field. It was not measured.

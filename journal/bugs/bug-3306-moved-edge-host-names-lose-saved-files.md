@@ -9,7 +9,7 @@ Found by an independent tester (a model), in 0.4.0.
 `tests/reproducers/core/moved_edge_host_names_lose_saved_files.py`
 
 - **Symptom.** `close` succeeds, the mount dies, and the session ends at `committed_sequence=0` without a warning. Another mount gets `ENOENT`. No session is left to export.
-- **Promises.** B8, D8, M12.
+- **Promises.** "saved data survives", "the fault limits", "recovery from the edges".
 - **Trigger.** docs/deployment.md, "Replace a machine: install the same directory from `setup/` under the same address". The addresses are host names, and the old machines
   still run. The manual does not say to stop them first. Running mounts keep their connections to the old edges, and `status` shows 3 connected. It needs all three
   names moved, or by the code two while the third edge is down.

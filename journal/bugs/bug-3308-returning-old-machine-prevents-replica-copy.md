@@ -20,3 +20,7 @@ An unknown process id still resets the follower, once. A known one becomes the c
 
 `tests/reproducers/core/returning_old_machine_prevents_replica_copy.py`.
 `RaftHealth.ReplacedMachineIsReportedAndDoesNotRestartTheCopy`.
+
+## Cost
+
+None is known.

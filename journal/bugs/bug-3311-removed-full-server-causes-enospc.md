@@ -19,3 +19,7 @@ Only the hosts of the shard's current placement count, and a new map recomputes 
 ## Tests
 
 `tests/reproducers/core/removed_full_server_causes_enospc.py`.
+
+## Cost
+
+None is known.

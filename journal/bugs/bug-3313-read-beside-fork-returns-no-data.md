@@ -8,7 +8,7 @@ Found by an independent tester (a model), in 0.4.0.
 
 - **Script** (linux-6.1): `read_beside_fork_returns_no_data.py`. 2/2 on 6.1; control (`O_RDWR`) passes; 6.12 and 7.3 are right.
 - **Symptom.** A thread reads through `O_RDWR | O_APPEND`, without O_DIRECT. While it waits for the server, another thread calls `fork` and then stores to a neighbouring variable in the buffer's page. `read` returns 1300, and all 1300 bytes are the buffer's old content. The window is a WAN round trip.
-- **Promise.** X1, O2. Known issues 11 and 584 concern only buffers in shared file mappings; this one is anonymous private memory.
+- **Promise.** "calls behave as on ext4", "a call sees each completed change". Known issues 11 and 584 concern only buffers in shared file mappings; this one is anonymous private memory.
 - **Cause** (kernel part from memory). `choose_open_mode` makes that mode direct. 6.1's `fuse_get_user_pages` takes references, not pins, so after the fork the store copies the page, and the reply fills the old one. open(2) forbids that only for O_DIRECT, which the program has not asked for.
 - **Fix idea.** Before the kernel pins (6.12 does), do not make readable descriptors direct, or copy the data with `copy_to_mapping` for private buffers too. 3037 has the same origin.
 

@@ -8,7 +8,7 @@ Found by an independent tester (a model), in 0.4.0.
 
 - **Script:** `linked_io_uring_append_overwrites_records.py`. 58 and 59 of 80 records in 2/2 runs on 7.3; control (the thread waits in `io_uring_enter`) has 80 in 2/2.
 - **Trigger.** `RWF_APPEND` through `O_WRONLY | O_DIRECT`, linked behind a request that completes later (a timeout here), on two mounts. No mapping, no reused buffer, and the entries are intact, so it is neither 3006 nor 3007.
-- **Promise.** B8, O5, O6.
+- **Promise.** "saved data survives", "a write stays whole", "an append has the right offset".
 - **Cause.** The kernel issues the linked write as task work of the submitter, while `/proc/TID/syscall` shows whatever it was doing (`clock_nanosleep` here, -1 after an interrupt). `parse_write_position` (src/fuse/process/write_calls.cpp) returns `kOffset` for each number that it does not know, so the record goes to the kernel's old size.
 - **Fix idea.** Return `kOffset` only for known synchronous calls, and check the stack for `io_write`: task work can also run at the end of a real `write` or `pwritev2`. Every other reader of `/proc/TID/syscall` has the same blind spot.
 
@@ -22,3 +22,7 @@ those of a call that has ended. The code for writes and for direct reads uses on
 `tests/reproducers/programs/linked_io_uring_append_overwrites_records.py`
 
 The same script with `--writing`
+
+## Cost
+
+That of bug 3006.

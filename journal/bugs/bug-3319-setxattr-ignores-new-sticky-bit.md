@@ -6,7 +6,7 @@ Found by an independent tester (a model), in 0.4.0.
 
 ## The tester's report
 
-- Script: `setxattr_ignores_new_sticky_bit.py`. Promises: B10, A4, O2, X1.
+- Script: `setxattr_ignores_new_sticky_bit.py`. Promises: "no looser permissions", "a racing call is checked again", "a call sees each completed change", "calls behave as on ext4".
 - A user who does not own a directory overwrites its `user.*` attribute through a descriptor, 1 s after another mount's `chmod 1777` has returned. The change is committed. After `chmod -t` the call gives a false `EPERM`. A call with a path is correct.
 - Cause (read): the kernel's `xattr_permission` tests its cached `S_ISVTX` before `inode_permission` refreshes the mode. `get_checked_access` (src/fuse/handlers/extended_attribute_handlers.cpp) repeats only the `W_OK` check, and a change of the mode does not update watchers.
 - Fix: always repeat the sticky check in the daemon for a `user.*` change of a directory. The false `EPERM` needs a watch update, or a row in docs/posix.md.

@@ -6,7 +6,7 @@ Found by an independent tester (a model), in 0.4.0.
 
 ## The tester's report
 
-- Script: `two_closed_ancestors_give_estale.py`. Promises: X5, X1. The manual allows `ESTALE` only in races; here both changes returned 1 s earlier.
+- Script: `two_closed_ancestors_give_estale.py`. Promises: "the listed causes of `ESTALE`", "calls behave as on ext4". The manual allows `ESTALE` only in races; here both changes returned 1 s earlier.
 - Case a: the caller's working directory lies beneath a directory that was closed, and the file has a hard link, cached on this mount, in another closed directory. Case b: the working directory was moved into a directory that was then closed, and the relative path contains the working directory's own name (`build/build`).
 - Cause (read): `restart_walk` (src/fuse/handlers/path_rechecks.cpp) spends the kernel's only retry on the first ancestor. In a, the other link's ancestor is not `is_beneath_cause`, so OPEN restarts again. In b, `contains_names` mistakes the equal name for a walk through the moved directory.
 - Fix: in a restarted call, judge every closed ancestor by the recorded lookups (`searched_ids`, `found_ids`), not by names.
@@ -19,3 +19,7 @@ changes whose invalidation or request was still in progress. Names decide only f
 ## Tests
 
 `tests/reproducers/history/two_closed_ancestors_give_estale.py`
+
+## Cost
+
+None is known.

@@ -6,7 +6,7 @@ Found by an independent tester (a model), in 0.4.0.
 
 ## The tester's report
 
-- Script: `query_of_own_ofd_lock_finds_nothing.py`. Promises: X1, L1. Since Linux 6.6 that query returns the caller's own lock.
+- Script: `query_of_own_ofd_lock_finds_nothing.py`. Promises: "calls behave as on ext4", "locks across mounts". Since Linux 6.6 that query returns the caller's own lock.
 - Cause (read): `handle_getlk` (src/fuse/handlers/lock_handlers.cpp) tests `LOCK_MODE_NONE` for conflicts with other owners.
 - Fix: for `F_UNLCK`, return the first overlapping lock of the same owner.
 

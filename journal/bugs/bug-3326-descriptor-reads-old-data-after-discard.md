@@ -6,7 +6,7 @@ Found by an independent tester (a model), in 0.4.0.
 
 ## The tester's report
 
-- Script: `descriptor_reads_old_data_after_discard.py` (3 of 3; control 0 of 1). Promises: D11, B11. It extends known issue 58, which names only lost locks.
+- Script: `descriptor_reads_old_data_after_discard.py` (3 of 3; control 0 of 1). Promises: "`EIO` after a discard", "a flush precedes each access". It extends known issue 58, which names only lost locks.
 - A descriptor has read "new", which is then discarded. It gives `EIO` only until another `open` reads the file. Then it returns "old" without an error, before `recover`.
 - Cause (read): only READ checks `discard_count` (`find_open_file`, src/fuse/handlers/fuse_adapter.cpp), and the descriptors share one page cache.
 - Fix: revoke the kernel inode of each file whose data a discarded epoch changed, as for lost permissions.

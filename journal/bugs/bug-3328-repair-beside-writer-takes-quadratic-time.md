@@ -20,3 +20,7 @@ inspects the file again. One flush precedes the durable masks.
 ## Tests
 
 `StoreDamage.StepsOfARepairAddNoTablesBesideAWriter`, and the crashes of `RandomDamage`. The tester's script needs 3 GiB and has a time limit, so it is not among the reproducers. It took 21 s, and left 3 tables.
+
+## Cost
+
+After a crash, the repair repeats the steps that it had not flushed. It was not measured.

@@ -6,7 +6,7 @@ Found by an independent tester (a model), in the fixes for 0.4.1.
 
 ## The tester's report
 
-- **Promise:** O1, O2, O6, and kernel-caches.md: "reads wait until the append has returned". The documented exception covers only page faults and splices.
+- **Promise:** "epochs are whole and in order", "a call sees each completed change", "an append has the right offset", and kernel-caches.md: "reads wait until the append has returned". The documented exception covers only page faults and splices.
 - **Case:** no fault, mapping or splice. One process appends through O_RDWR with O_APPEND set by fcntl (`fdopen(fd, "a")`), another mount appends too, and local processes call pread. A read returns local record N+1 at the offset of record N. The final file is right.
 - **Rate:** rare. The script showed it in 2 of 3 runs of 50 s. Drafts showed it in 4 more runs, two of them with readers of normal priority on the loaded machine. The control passed its one run.
 - **0.4.0:** passed 2 of 2 runs. It refuses such appends with EINTR (3012).

@@ -19,3 +19,7 @@ The former sizes are forgotten once the lock of the inode has been free at the r
 ## Tests
 
 `tests/reproducers/programs/io_uring_write_after_completed_resize_gives_estale.py`, also with `--append`
+
+## Cost
+
+None is known.

@@ -6,7 +6,7 @@ Found by an independent tester (a model), in the fixes for 0.4.1.
 
 ## The tester's report
 
-REGRESSION of 59164989; 0.4.0 passes. Breaks F10 and F12: the cut office is not changing the file, and the calls have no path.
+A regression of 59164989; 0.4.0 passes. Breaks "what a cut blocks" and "ancestors stay usable during a cut": the cut office is not changing the file, and the calls have no path.
 Script: tests/reproducers/faults/cut_office_blocks_descriptor_of_moved_file.py.
 
 Office 0 has a file open. Office 1 moves it into a new directory, and office 0 uses the descriptor again. Office 1 then changes the mode of a new
@@ -28,3 +28,7 @@ for a caller that has not been checked.
 ## Tests
 
 `tests/reproducers/faults/cut_office_blocks_descriptor_of_moved_file.py`
+
+## Cost
+
+None is known.

@@ -22,3 +22,7 @@ only if its orphan was opened in an earlier session. With this change on edc627d
 ## Tests
 
 `OrphanDenial.*` in `tests/simulation` covers the permitted reply and two forbidden ones.
+
+## Cost
+
+None. Only a test changed.

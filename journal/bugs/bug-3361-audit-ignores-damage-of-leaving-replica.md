@@ -20,3 +20,7 @@ intended servers of a shard. `fsck` also reads the leaving ones. In both seeds, 
 ## Tests
 
 `StoreDamager.WaitsForTheRepairOfALeavingReplica`
+
+## Cost
+
+None. Only a test changed.

@@ -27,3 +27,7 @@ and is then cut off would make every other write wait for the end of the cut, in
 ## Tests
 
 `RefusalAfterTruncation.*` in `tests/simulation` covers both sides of each condition.
+
+## Cost
+
+None. Only a test changed.
