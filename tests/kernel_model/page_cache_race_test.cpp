@@ -357,6 +357,19 @@ TEST_P(PageCacheRace, APreemptedExtensionThroughIoUringZeroesNoDataOfAnotherMoun
   check_preempted_extension(CallInterface::kIoUring);
 }
 
+// It is refused if it could be an append at the outdated size.
+TEST_P(PageCacheRace, AnUnidentifiedExtensionZeroesNoDataOfAnotherMount) {
+  extend_on_other_mount();
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = kSchedulingDelay;
+    EXPECT_THAT(truncate_file(file_, 3),
+                testing::AnyOf(Succeeds(), FailsWith(std::errc::interrupted)));
+  });
+  start_thread(1ms, [&](Thread&) { store_byte(0, 'c'); });
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file").value(), "cbb");
+}
+
 // Returns whether a mapping has shown an append at the old end of the file. Its thread has earlier
 // filled a page for a read.
 bool PageCacheRace::is_misplaced_append_visible(bool has_faulted, bool has_own_handle) {
