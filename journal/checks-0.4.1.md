@@ -20,9 +20,6 @@ Four workers checked each read against a model, through three mounts, with files
 
 ### Leads without a run
 
-- `declare-lost` and `fsck` do not check which server answers at an address either (compare find 4).
-- With a host name on two machines, two processes with one `server_id` can both vote, for different peers. No schedule for two leaders was found.
-- `restore --replace` of a copy that was a `--test` leaves every site without edges, without a message.
 - Not tried: Btrfs, thin provisioning, disk quotas, slow syncs, and hundreds of simultaneous recoveries.
 
 ## Clients, io_uring, 32-bit programs and Debian's kernels, at edc627d0
@@ -85,7 +82,6 @@ No tester has tried the changes of replica health (df92d60a to 3216ceca). pjdfst
 - The new network hook's `suspend --keep-session` fails on a daemon of 0.4.0 that still runs, so nothing flushes before the link stops (bug 3420).
 - A descriptor of a directory that was just removed gives `ESTALE` after `suspend`. By the code, `umount` during a suspension keeps its retentions for 7 days (bugs 3421 and 3422).
 - A `POSIX_FADV_WILLNEED` of a file that is open with `O_RDWR` stalls other writers while its caller computes.
-- By the code, finding a damaged block waits for running compactions without a bound, and a MANIFEST that is damaged on all running replicas does not heal.
 - `test_call_with_a_relay_waits_for_the_save[umount]` fails while another namespace has a copy of its mount, probably by bug 3019.
 - The stage `kernels` has never passed as a whole: its one run exceeded 900 s, with errors in set-ups. Its scripts passed one by one.
 

@@ -1,6 +1,6 @@
 # Bug 1001: an emptied server follows a server that a restore has missed
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -27,10 +27,13 @@ missed server's offer completes a majority of the abandoned placement.
 | A restored server's probe makes it erase its replicas | An added server that is in the backup but was missed would lose the last copy of the abandoned changes. |
 | `restore` accepts any empty directory | It would no longer report a backup that was not copied. |
 
-## What remains
-
-The symptom recurs if the operator misses a server and also omits that step. The log then advises to empty the directory again.
+If the operator also omits that step, the server takes the abandoned map, but its replicas receive no entry. On a probe of the cluster that replaces its own, a server
+now erases its replicas if all of them are empty, and takes the new map. One that holds any entry or retired file stays as it is, and is refused.
 
 ## Tests
 
-`tests/reproducers/operator/emptied_server_joins_missed_server.py` passes with `--emptied`, and is an expected failure without it.
+`tests/reproducers/operator/emptied_server_joins_missed_server.py`, with and without `--emptied`.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # Bug 3309: A leader whose port drops full-sized packets keeps its term, and its shard stops
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), in 0.4.0.
 
@@ -15,15 +15,22 @@ Found by an independent tester (a model), in 0.4.0.
   every 25 s. Nothing reacts to bulk connections that make no progress. Compare 3057.
 - **Fix.** Let a mount whose bulk transfer stalls ask for a relay, and let a leader hand over when its entries reach no majority for 10 s.
 
-## Options
+## Fix
 
-None was built.
+`net/segment_limit.cpp` inspects each TCP socket as it closes. A large segment that was retransmitted twice shows the fault if small packets pass: the peer's FIN has
+arrived, or the connection is new. For ten minutes the process then sets `TCP_MAXSEG` to 1,024 on its listener and its new connections, which limits both directions.
+A paused peer causes no retransmission, and a partition passes no FIN.
 
-- A relay does not help, because the follower's full-sized packets reach the leader no better.
-- The leader cannot hand over, because its successor needs the whole log. It would have to step down, yet it sees no stalled entry if the mount's batch never arrives.
-- `TCP_MAXSEG` on a new connection limits both directions, and would cure the cause. The connecting end cannot tell lost inbound packets from a paused peer, so a fallback
-  after each timeout would slow down connections after every pause. `net.ipv4.tcp_mtu_probing` does this properly, but has no socket option.
+| Rejected option | Reason |
+|---|---|
+| A relay | The follower's full-sized packets reach the leader no better. |
+| A handover | The successor needs the whole log, and the leader sees no stalled entry if the mount's batch never arrives. |
+| Small segments after each timeout | It would slow down the connections after every pause. |
 
 ## Tests
 
 `tests/reproducers/core/leader_with_mtu_mismatch_stops_shard.py`
+
+## Cost
+
+The first stalled connection must time out: 3 s between servers, and 25 s for a mount. A one-way partition looks the same, and causes small segments too.

@@ -1,6 +1,6 @@
 # Bug 3310: One server without a route to an office blocks a dead mount's recovery, and permits its eviction
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), in 0.4.0.
 
@@ -16,12 +16,18 @@ Found by an independent tester (a model), in 0.4.0.
 - **Cause.** `EdgeLink` connects only from the leader, and `EdgeRecovery::is_blocked` uses only its view. Mounts and shards have a relay for such a fault (F16); edges have none.
 - **Fix.** Relay the request through a follower, or hand over to one that reaches the edges. Ask the followers before an eviction.
 
-## Design, not built
+## Fix
 
-`EdgeLink` can ask a follower with a `RelayRequest` that names the edge's address. The follower must check that address against the
-map, and report the edge's credential with each reply, for the quorum and the revocations. The routes must be tried in parallel, or
-an eviction in a real cut is refused for 3 s per server. A handover would rotate the leadership during every cut.
+Once a link to an edge has failed, or has been silent for 500 ms, `EdgeRouter` asks all members of the shard in parallel to relay a listing. The links of recoveries and exports
+then use the first member that has succeeded. The relay reports the edge's credential with each reply, for the quorum and the revocations. While a relay is known, an edge counts as
+unreachable only after 30 s without progress, so a real partition permits the eviction as early as before.
+
+A handover was rejected, because it would rotate the leadership during every partition.
 
 ## Tests
 
-`tests/reproducers/core/leader_without_route_to_edges_blocks_recovery.py`
+`tests/reproducers/core/leader_without_route_to_edges_blocks_recovery.py` and `EdgeRecoveryTest.FollowerRelaysToEdgesThatTheLeaderCannotReach`.
+
+## Cost
+
+While a recovery waits for an edge, each member of its shard tries to connect to it, at most once a second. Followers of 0.4.0 do not relay. Discards are not relayed, and wait for the route.

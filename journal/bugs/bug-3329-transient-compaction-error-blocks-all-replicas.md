@@ -18,4 +18,4 @@ The file `RETRIED` names the table, and the next process repeats the compaction.
 
 ## Tests
 
-`StoreDamage.CompactionWhoseReadErrorHasEndedIsRepeatedOnce`. The tester's script passed in 4 of 4 runs. Its set-up races with a compaction, so it is not among the reproducers.
+`StoreDamage.CompactionWhoseReadErrorHasEndedIsRepeatedOnce`. `tests/reproducers/core/transient_compaction_error_blocks_all_replicas.py` covers the restart of a shard. A limit on the file size keeps its set-up from finishing the compaction.

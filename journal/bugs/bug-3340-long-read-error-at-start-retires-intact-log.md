@@ -1,8 +1,8 @@
 # Bug 3340: a read error of several seconds at a start retires intact files
 
-Status: open.
+Status: fixed. No release has it.
 
-Found by a reviewer (a model), who read the fix of bug 3067. It has not been reproduced, and has no test yet.
+Found by a reviewer (a model), who read the fix of bug 3067.
 
 ## Symptom
 
@@ -13,6 +13,22 @@ those files to `damaged/`. Saved data then stays unavailable after the errors ha
 
 `read_file_with_retries` takes an `EIO` of two seconds for damage.
 
-## Proposed fix
+## Fix
 
-Exit at first, and retire the files only if the error persists over several starts. An unreadable `FORMAT` should not retire the store and the log.
+No duration proves that a read error is permanent, so a retirement can now be undone.
+
+- `EIO` is damage only if a new file in the same directory can be read from the disk. During an outage of the whole disk the start fails, as in 0.4.0.
+- An unreadable `FORMAT` is written again, and retires nothing.
+- `current/retired-log` links to the retired log, which a thread reads again at doubling intervals. Once it is intact, the node restarts and moves it back.
+- An edge appends the records of its later log. Until then a majority of such edges blocks the recovery, because they have new disk ids.
+- A replica deletes the link before its first vote or acknowledgement. It reaches that point only if a majority has kept its entries.
+
+Retiring only after several starts was rejected: that is a longer timeout, and keeps a node with one bad sector down for as long.
+
+## Tests
+
+`tests/reproducers/faults/read_errors_at_start_retire_intact_logs.py`, also with `--edges`, fails without the fix. `StorageDirectoryTest` covers the outage, `FORMAT` and both kinds of log.
+
+## Cost
+
+One more restart. An edge reads an unreadable log every 256 s until `damaged/` is deleted.

@@ -182,6 +182,7 @@ std::vector<client::ReplicaReply> AdminConnection::run_survey(const proto::Messa
 bool AdminConnection::is_server_answering(ServerId server_id) {
   proto::Message request;
   request.mutable_cluster_map_request();
+  request.set_destination_server_id(server_id);
   const std::string& address = cluster_map_.server_addresses(static_cast<int>(server_id));
   return send_request(client::make_bootstrap_options({address}), request, kProbeTimeout)
       .has_value();

@@ -106,6 +106,8 @@ Result<server::ServerPlatform::Storage> DiskServerPlatform::open_storage(
   ASSIGN_OR_RETURN(options.pack_store,
                    storage::open_file_pack_store(storage_options.path / "packs"));
   options.replica.has_retired_files = directory->has_retired_files();
+  options.replica.on_participation = [&files = *directory] { files.abandon_retired_log(); };
+  options.replica.on_store_filled = [&files = *directory] { files.abandon_retired_store(); };
   const Storage storage{directory->get_log(), directory->get_store()};
   collector_ = {};
   storages_[options.shard_id] = std::move(directory);

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/directory_size.h"
+#include "base/unreadable_file.h"
 #include "base/whole_file.h"
 #include "config/config_table.h"
 
@@ -76,7 +77,7 @@ Result<void> check_value(const ConfigTable& table, std::string_view key,
 
 Result<uint64_t> claim_data_directory(const fs::path& directory, const NodeIdentity& identity) {
   const fs::path path = directory / "identity.toml";
-  const Result<std::string> text = read_whole_file(path);
+  const Result<std::string> text = read_checksummed_file(path);
   if (!text) {
     if (text.error().code != std::errc::no_such_file_or_directory) {
       return tl::unexpected(text.error());

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/serialization.h"
+#include "base/unreadable_file.h"
 #include "base/whole_file.h"
 #include "model/cluster_map.h"
 #include "model/map_history.h"
@@ -81,6 +82,18 @@ Result<void> check_test_addresses(const proto::ClusterMap& backup_map,
   return {};
 }
 
+// A test has dropped the edges of the original, and any that it has added refuse other clusters.
+proto::ClusterMap remove_test_sites(proto::ClusterMap map, const proto::RestorePlan& plan) {
+  if (is_backup_test(map) && !plan.replaced_cluster_ids().empty()) {
+    for (proto::Site& site : *map.mutable_sites()) {
+      site.clear_edge_addresses();
+      site.set_is_administered(false);
+    }
+    map.clear_retiring_edge_addresses();
+  }
+  return map;
+}
+
 }  // namespace
 
 Result<void> store_cluster_map(const std::filesystem::path& data_directory,
@@ -92,7 +105,7 @@ Result<void> store_cluster_map(const std::filesystem::path& data_directory,
 Result<std::optional<proto::ClusterMap>> load_stored_cluster_map(
     const std::filesystem::path& data_directory) {
   const std::filesystem::path path = data_directory / kFileName;
-  const Result<std::string> content = read_whole_file(path);
+  const Result<std::string> content = read_checksummed_file(path);
   if (!content) {
     if (content.error().code == std::errc::no_such_file_or_directory) {
       return std::nullopt;
@@ -233,9 +246,9 @@ Result<void> restore_cluster_maps(const std::filesystem::path& data_directory,
   RETURN_IF_ERROR(begin_restore(data_directory, plan));
   for (const std::filesystem::path& directory : directories) {
     ASSIGN_OR_RETURN(const auto map, load_stored_cluster_map(directory));
+    const proto::ClusterMap backup_map = remove_test_sites(map.value_or(server_map), plan);
     RETURN_IF_ERROR(store_cluster_map(
-        directory,
-        apply_restore_plan(apply_cluster_file(map.value_or(server_map), file_map), plan)));
+        directory, apply_restore_plan(apply_cluster_file(backup_map, file_map), plan)));
   }
   return {};
 }

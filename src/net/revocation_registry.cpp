@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <sstream>
 
+#include "base/unreadable_file.h"
 #include "base/whole_file.h"
 
 namespace epochfs::net {
@@ -28,7 +29,7 @@ Result<void> RevocationRegistry::use_file(const std::filesystem::path& path) {
   proto::CredentialRevocations revocations;
   bool is_damaged = false;
   if (std::error_code error; std::filesystem::exists(path, error)) {
-    ASSIGN_OR_RETURN(const std::string text, read_whole_file(path));
+    ASSIGN_OR_RETURN(const std::string text, read_checksummed_file(path));
     std::istringstream stream(text);
     stream.ignore(kFormatLine.size());
     for (uint64_t credential_id = 0; stream >> credential_id;) {

@@ -5,6 +5,8 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <cstring>
 
+#include "net/segment_limit.h"
+
 namespace epochfs::net {
 namespace {
 
@@ -34,6 +36,7 @@ class SocketStream final : public ByteStream {
   Result<size_t> write_bytes(std::string_view bytes) override {
     boost::system::error_code error;
     const size_t size_bytes = socket_.write_some(asio::buffer(bytes), error);
+    written_bytes_ += size_bytes;
     return make_transfer_result(size_bytes, error);
   }
 
@@ -66,6 +69,9 @@ class SocketStream final : public ByteStream {
   }
 
   void close() override {
+    if (protocol_.family() != AF_UNIX && socket_.is_open()) {
+      detect_mtu_black_hole(socket_.native_handle(), written_bytes_);
+    }
     boost::system::error_code ignored_error;
     ignored_error = socket_.close(ignored_error);
   }
@@ -73,6 +79,7 @@ class SocketStream final : public ByteStream {
  private:
   Socket socket_;
   const asio::generic::stream_protocol protocol_;
+  uint64_t written_bytes_ = 0;
 };
 
 // Autotuning starts from 128 KiB, and with large segments it can stay there for many round trips.

@@ -4,13 +4,13 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/strand.hpp>
 #include <limits>
 
 #include "base/descriptor_limit.h"
 #include "net/host_resolver.h"
+#include "net/segment_limit.h"
 #include "net/socket_stream.h"
 
 namespace epochfs::net {
@@ -87,16 +87,30 @@ class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
     if (!handler_ || std::exchange(is_connecting_, true)) {
       return;
     }
-    asio::async_connect(
-        socket_, endpoints,
-        [this](error_code, const tcp::endpoint& endpoint) {
-          current_endpoint_ = endpoint;
-          return true;
-        },
-        [self = shared_from_this()](error_code error, const tcp::endpoint&) {
-          self->report_result(error ? make_socket_error("cannot connect", error)
-                                    : make_socket_stream(std::move(self->socket_)));
-        });
+    endpoints_ = endpoints;
+    connect_to_endpoint(0, asio::error::not_found);
+  }
+
+  // `error` is that of the previous endpoint. asio::async_connect cannot set a socket option.
+  void connect_to_endpoint(size_t index, error_code error) {
+    for (; handler_ && index < endpoints_.size(); ++index) {
+      current_endpoint_ = endpoints_[index];
+      socket_ = tcp::socket(timer_.get_executor());
+      if (socket_.open(current_endpoint_.protocol(), error)) {
+        continue;
+      }
+      apply_segment_limit(socket_.native_handle());
+      socket_.async_connect(current_endpoint_,
+                            [self = shared_from_this(), index](error_code result) {
+                              if (result) {
+                                self->connect_to_endpoint(index + 1, result);
+                              } else {
+                                self->report_result(make_socket_stream(std::move(self->socket_)));
+                              }
+                            });
+      return;
+    }
+    report_result(make_socket_error("cannot connect", error));
   }
 
   void report_result(Result<std::unique_ptr<ByteStream>> result) {
@@ -111,6 +125,7 @@ class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
   asio::steady_timer lookup_timer_;
   HostResolver::Endpoints previous_endpoints_;
   bool is_connecting_ = false;
+  std::vector<tcp::endpoint> endpoints_;
   tcp::endpoint current_endpoint_;
   tcp::socket socket_;
   asio::steady_timer timer_;
@@ -198,6 +213,7 @@ Result<void> TcpListener::start_listening() {
 // Empties the kernel's queue. That is served in order of arrival, so under overload a connection
 // would spend its peer's timeout there.
 void TcpListener::accept_pending_sockets() {
+  apply_segment_limit(acceptor_.native_handle());
   error_code error;
   for (int count = 0; count < tcp::acceptor::max_listen_connections; ++count) {
     const asio::any_io_executor strand = asio::make_strand(context_);

@@ -85,11 +85,20 @@ void RaftContext::set_placement(proto::ShardPlacement placement) {
   options_.placement = std::move(placement);
 }
 
+uint64_t RaftContext::get_peer_incarnation(ServerId peer_id) const {
+  const auto& peers = log_.get_hard_state().peer_incarnations();
+  const auto found = std::ranges::find(peers, peer_id, &proto::RaftPeerIncarnation::server_id);
+  return found == peers.end() ? 0 : found->incarnation();
+}
+
 void RaftContext::raise_commit_index(uint64_t index) {
   commit_index_ = std::max(commit_index_, index);
 }
 
 void RaftContext::set_applied_position(std::optional<LogPosition> position) {
+  if (get_applied_position().index == 0 && position && position->index != 0) {
+    options_.on_store_filled();
+  }
   applied_position_ = position;
   raise_commit_index(get_applied_position().index);
   // The log may now discard the applied entries.
@@ -118,6 +127,7 @@ proto::RaftMessage& RaftContext::add_to_queue(std::vector<OutgoingRaftMessage>& 
                                               ServerId destination) const {
   queue.push_back({.destination = destination});
   queue.back().message.set_term(get_term());
+  queue.back().message.set_receiver_incarnation(get_peer_incarnation(destination));
   return queue.back().message;
 }
 

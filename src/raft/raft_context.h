@@ -111,6 +111,7 @@ class RaftContext {
 
   [[nodiscard]] RaftLog& get_log() const { return log_; }
   [[nodiscard]] uint64_t get_term() const { return log_.get_hard_state().term(); }
+  [[nodiscard]] uint64_t get_peer_incarnation(ServerId peer_id) const;
   [[nodiscard]] uint64_t get_process_id() const { return process_id_; }
   uint64_t generate_random_number() { return random_(); }
 

@@ -69,6 +69,9 @@ std::optional<proto::RaftMessage> RaftCore::receive_message(proto::RaftMessage m
   // A recovery may involve members that one of the two ends does not know yet.
   if (context_.may_be_member(sender_id)) {
     recovery_.record_incarnation(sender_id, message.incarnation());
+    if (recovery_.restart_if_superseded(sender_id, message.receiver_incarnation())) {
+      clear_role();
+    }
   } else if (!message.has_status_request() && !message.has_status_reply()) {
     return std::nullopt;
   }

@@ -39,7 +39,7 @@ void Recovery::advance_tick() {
 }
 
 void Recovery::record_incarnation(ServerId peer_id, uint64_t incarnation) {
-  if (incarnation <= get_peer_incarnation(peer_id)) {
+  if (incarnation <= context_.get_peer_incarnation(peer_id)) {
     return;
   }
   proto::RaftHardState hard_state = context_.get_log().get_hard_state();
@@ -49,6 +49,24 @@ void Recovery::record_incarnation(ServerId peer_id, uint64_t incarnation) {
   peer.set_server_id(peer_id);
   peer.set_incarnation(incarnation);
   context_.get_log().set_hard_state(std::move(hard_state));
+}
+
+bool Recovery::restart_if_superseded(ServerId peer_id, uint64_t own_incarnation) {
+  if (!is_verified_ || own_incarnation <= context_.get_log().get_hard_state().incarnation()) {
+    return false;
+  }
+  PROBE("raft.process_superseded");
+  spdlog::error(
+      "shard_id={}: another process has run as server_id={}. This one verifies its log again",
+      context_.get_options().shard_id, context_.get_server_id());
+  highest_own_incarnation_ = own_incarnation;
+  mark_disk_old(peer_id);
+  is_verified_ = false;
+  is_vote_indispensable_ = false;
+  required_position_.reset();
+  start_round();
+  send_requests();
+  return true;
 }
 
 void Recovery::check_log() {
@@ -91,7 +109,7 @@ void Recovery::answer_request(ServerId peer_id, const proto::RaftStatusRequest& 
   reply.set_has_group_existed(has_group_existed());
   reply.set_has_lost_entries(has_lost_entries());
   reply.set_sender_incarnation(log.get_hard_state().incarnation());
-  reply.set_requester_incarnation(get_peer_incarnation(peer_id));
+  reply.set_requester_incarnation(context_.get_peer_incarnation(peer_id));
   // The peer has just started, so this member's last request probably did not reach it.
   if (!may_participate() && !replies_.contains(peer_id) && list_peer_ids().contains(peer_id)) {
     send_request(peer_id);
@@ -109,7 +127,7 @@ void Recovery::receive_reply(ServerId peer_id, uint64_t term, const proto::RaftS
     mark_disk_old(peer_id);
   }
   const bool is_peer_old =
-      !reply.is_verified() && reply.sender_incarnation() < get_peer_incarnation(peer_id);
+      !reply.is_verified() && reply.sender_incarnation() < context_.get_peer_incarnation(peer_id);
   replies_[peer_id] = {.term = term,
                        .last_position = decode_log_position(reply.last_position()),
                        .pending_membership = reply.pending_membership(),
@@ -211,6 +229,7 @@ const char* Recovery::find_data_loss(bool has_data) const {
 
 void Recovery::adopt_evidence(uint64_t term, LogPosition position) {
   if (!required_position_) {
+    context_.get_options().on_participation();
     // A forgotten vote in this term may have elected a leader, so the vote counts as spent.
     context_.get_log().set_term_and_vote(term, context_.get_server_id());
   }
@@ -230,12 +249,6 @@ void Recovery::mark_disk_old(ServerId peer_id) {
       context_.get_options().shard_id, context_.get_server_id(), hard_state.incarnation(), peer_id,
       highest_own_incarnation_);
   context_.get_log().mark_incomplete();
-}
-
-uint64_t Recovery::get_peer_incarnation(ServerId peer_id) const {
-  const auto& peers = context_.get_log().get_hard_state().peer_incarnations();
-  const auto found = std::ranges::find(peers, peer_id, &proto::RaftPeerIncarnation::server_id);
-  return found == peers.end() ? 0 : found->incarnation();
 }
 
 uint64_t Recovery::get_highest_term() const {

@@ -41,6 +41,9 @@ class Recovery {
   // Call these for every message from a peer, and after the log has grown, respectively.
   void record_incarnation(ServerId peer_id, uint64_t incarnation);
   void check_log();
+  // `own_incarnation` is the highest that `peer_id` has seen of this member. A second process with
+  // this server id may have made promises, so this one starts over, like one with an old disk.
+  [[nodiscard]] bool restart_if_superseded(ServerId peer_id, uint64_t own_incarnation);
 
   // `leadership` is null unless this member leads.
   void answer_request(ServerId peer_id, const proto::RaftStatusRequest& request,
@@ -77,7 +80,6 @@ class Recovery {
   // Returns why the group must not continue from its best log, or null. `has_data` is whether any
   // member has both a log and a store.
   [[nodiscard]] const char* find_data_loss(bool has_data) const;
-  [[nodiscard]] uint64_t get_peer_incarnation(ServerId peer_id) const;
   [[nodiscard]] uint64_t get_highest_term() const;
   // The memberships under which a quorum may have formed last.
   [[nodiscard]] std::vector<const proto::ShardMembership*> list_possible_memberships() const;

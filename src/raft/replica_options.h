@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 
 #include "base/units.h"
 #include "model/identifiers.h"
@@ -23,6 +24,10 @@ struct ReplicaOptions {
   GroupHistory history = GroupHistory::kNew;  // Likewise.
   // The storage keeps a log or a store that it could not open, and has replaced it.
   bool has_retired_files = false;
+  // Runs before the member's first vote or acknowledgement.
+  std::function<void()> on_participation = [] {};
+  // Runs once the store is usable and has applied an entry, before the log discards any.
+  std::function<void()> on_store_filled = [] {};
 
   // Size of a log entry, and approximate size of a message. Larger batches are split.
   uint64_t fragment_bytes = 1 * kMiB;

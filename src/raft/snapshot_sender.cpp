@@ -1,6 +1,9 @@
 #include "raft/snapshot_sender.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <utility>
 
 #include "base/probe.h"
 #include "storage/damage_registry.h"
@@ -12,6 +15,7 @@ namespace {
 constexpr uint64_t kChunkTimeoutTicks = 5;
 constexpr uint64_t kLargeChunksPerWindow = 4;
 constexpr uint64_t kMaxWritePauseTicks = 10;
+constexpr uint64_t kWaitLogTicks = 50;
 
 }  // namespace
 
@@ -32,7 +36,7 @@ void SnapshotSender::update_transfers(Leadership* leadership) {
   std::erase_if(transfers_,
                 [&](const auto& element) { return !followers.contains(element.first); });
   for (const auto& [follower_id, follower] : followers) {
-    update_transfer(follower_id, *leadership->find_follower(follower_id));
+    update_transfer(*leadership, follower_id, *leadership->find_follower(follower_id));
   }
 }
 
@@ -73,7 +77,8 @@ void SnapshotSender::receive_reply(Leadership& leadership, ServerId follower_id,
   }
 }
 
-void SnapshotSender::update_transfer(ServerId follower_id, FollowerProgress& follower) {
+void SnapshotSender::update_transfer(const Leadership& leadership, ServerId follower_id,
+                                     FollowerProgress& follower) {
   const std::optional<uint64_t> minimum_index = follower.get_minimum_snapshot_index();
   if (!minimum_index || context_.get_applied_position().index < *minimum_index) {
     transfers_.erase(follower_id);
@@ -100,7 +105,8 @@ void SnapshotSender::update_transfer(ServerId follower_id, FollowerProgress& fol
                 .first;
   }
   Transfer& transfer = found->second;
-  if (!transfer.chunk) {
+  const bool was_read = transfer.chunk.has_value();
+  if (!was_read) {
     if (!is_throttled(follower_id, transfer)) {
       read_next_chunk(transfer);
     }
@@ -109,15 +115,44 @@ void SnapshotSender::update_transfer(ServerId follower_id, FollowerProgress& fol
       transfers_.erase(found);
       return;
     }
-    if (transfer.chunk) {
-      send_chunk(follower_id, transfer);
+  }
+  if (transfer.chunk && transfer.chunk->batch.writes().empty() && awaits_repair(leadership)) {
+    PROBE("raft.snapshot_awaits_repair");
+    if (transfer.idle_ticks >= kWaitLogTicks && !std::exchange(transfer.has_logged_wait, true)) {
+      spdlog::error(
+          "shard_id={} server_id={}: the copy to server_id={} waits for the repair of this store. "
+          "Start every server of the shard that is down, or see damage.md",
+          context_.get_options().shard_id, context_.get_server_id(), follower_id);
     }
-  } else if (transfer.elapsed_ticks >= kChunkTimeoutTicks &&
+  } else if (transfer.chunk && !was_read) {
+    send_chunk(follower_id, transfer);
+  } else if (transfer.chunk && transfer.elapsed_ticks >= kChunkTimeoutTicks &&
              follower.get_silent_tick_count() <= 1) {
     PROBE("raft.snapshot_chunk_repeated");
     send_chunk(follower_id, transfer);
   }
   follower.set_snapshot_index(transfer.stream.get_position().index);
+}
+
+// Whether a peer may still supply this member's damaged keys. A finished copy could form a majority
+// without that peer, whose store would then fall behind the log and be erased.
+bool SnapshotSender::awaits_repair(const Leadership& leadership) const {
+  const storage::DamageRegistry& damage = store_.get_damage();
+  if (std::ranges::all_of(damage.get_intervals()->list_intervals(),
+                          [&](const auto& interval) { return damage.is_unrepairable(interval); })) {
+    return false;
+  }
+  // In two cases the repair does not end although all peers answer.
+  bool is_repair_blocked = damage.needs_replacement();
+  for (const auto& [peer_id, peer] : leadership.get_followers()) {
+    if (!peer.is_responsive() && is_present(context_.get_committed_membership(), peer_id) &&
+        !context_.get_silence().is_lost(peer_id)) {
+      return true;
+    }
+    is_repair_blocked =
+        is_repair_blocked || (peer.get_minimum_snapshot_index() && peer.has_own_store());
+  }
+  return !is_repair_blocked;
 }
 
 // A transfer must be faster than the log grows. A long log ends the throttling and enlarges chunks.

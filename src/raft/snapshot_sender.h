@@ -47,9 +47,12 @@ class SnapshotSender {
     std::optional<StoreChunk> chunk;  // Absent until it is sent.
     uint64_t sequence = 0;
     uint64_t elapsed_ticks = 0;
+    bool has_logged_wait = false;
   };
 
-  void update_transfer(ServerId follower_id, FollowerProgress& follower);
+  void update_transfer(const Leadership& leadership, ServerId follower_id,
+                       FollowerProgress& follower);
+  [[nodiscard]] bool awaits_repair(const Leadership& leadership) const;
   [[nodiscard]] bool is_log_long() const;
   [[nodiscard]] bool is_throttled(ServerId follower_id, const Transfer& transfer) const;
   void read_next_chunk(Transfer& transfer);

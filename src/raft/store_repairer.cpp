@@ -22,7 +22,9 @@ constexpr uint64_t kFragmentsPerTask = 4;
 void StoreRepairer::advance_tick() {
   pause_tick_count_ -= pause_tick_count_ == 0 ? 0 : 1;
   if (attempt_ && ++attempt_->tick_count >= kRequestTimeoutTicks) {
-    skip_peer(is_present(context_.get_committed_membership(), attempt_->peer_ids.back()));
+    const ServerId peer_id = attempt_->peer_ids.back();
+    skip_peer(is_present(context_.get_committed_membership(), peer_id) &&
+              !context_.get_silence().is_lost(peer_id));
   }
 }
 

@@ -74,6 +74,8 @@ class ShardNode {
   virtual void set_cluster_map(const proto::ClusterMap& map) = 0;
   // See Replica.
   [[nodiscard]] virtual bool is_removed() const = 0;
+  // Whether its storage holds no change, not even in retired files.
+  [[nodiscard]] virtual bool is_empty() const = 0;
   [[nodiscard]] virtual Result<void> declare_servers_lost(
       const std::vector<ServerId>& server_ids) = 0;
   [[nodiscard]] virtual std::vector<ServerId> get_awaited_server_ids() const = 0;

@@ -65,12 +65,27 @@ void erase_cache_entries(rocksdb::DB& database) {
   }
 }
 
+// RocksDB cannot cancel an automatic compaction. One that reads the damage fails the next write.
+bool wait_for_running_compactions(rocksdb::DB& database, std::optional<Duration> timeout) {
+  const auto start_time = std::chrono::steady_clock::now();
+  uint64_t count = 0;
+  while (database.GetIntProperty(rocksdb::DB::Properties::kNumRunningCompactions, &count) &&
+         count != 0) {
+    if (timeout && std::chrono::steady_clock::now() - start_time >= *timeout) {
+      return false;
+    }
+    std::this_thread::sleep_for(kReadPollInterval);
+  }
+  return true;
+}
+
 }  // namespace
 
 void DamagedFiles::load_masks(const proto::MaskRecord& masks) {
   const std::scoped_lock lock(mutex_);
   files_.clear();
   repaired_blocks_.clear();
+  manifest_.clear_records();
   for (const proto::MaskedBlock& block : masks.blocks()) {
     repaired_blocks_[block.table_name()].push_back({block.offset(), block.size_bytes()});
   }
@@ -78,6 +93,7 @@ void DamagedFiles::load_masks(const proto::MaskRecord& masks) {
 }
 
 void DamagedFiles::inspect_recorded_files(rocksdb::DB& database) {
+  copy_manifest(database);
   const std::map<std::string, FileDamage> files = find_recorded_damage(database);
   const std::set<std::string> live_names = list_live_names(database);
   const std::scoped_lock lock(mutex_);
@@ -90,12 +106,26 @@ void DamagedFiles::inspect_recorded_files(rocksdb::DB& database) {
   record_damage(database, files);
 }
 
-FileDamage DamagedFiles::verify_file(rocksdb::DB& database, const LiveFile& file) {
+FileDamage DamagedFiles::verify_file(rocksdb::DB& database, const LiveFile& file,
+                                     std::optional<Duration> timeout) {
   FileDamage damage = find_damage(database, file);
-  if (damage.has_damage()) {
-    const std::scoped_lock lock(mutex_);
-    record_damage(database, {{file.get_name(), damage}});
+  if (!damage.has_damage()) {
+    return damage;
   }
+  std::unique_lock lock(mutex_);
+  if (file.is_table()) {
+    set_compactions_stopped(database, true);
+    ++waiter_count_;
+    lock.unlock();
+    if (!wait_for_running_compactions(database, timeout)) {
+      PROBE("storage.compaction_abandoned");
+      damage_.add_damaged_file(file.get_name());
+      damage_.restart_process("a read of a damaged table cannot wait for the running compaction");
+    }
+    lock.lock();
+    --waiter_count_;
+  }
+  record_damage(database, {{file.get_name(), damage}});
   return damage;
 }
 
@@ -110,7 +140,7 @@ FileScan DamagedFiles::verify_files(rocksdb::DB& database, uint64_t number, uint
       break;
     }
     scan.size_bytes += file.is_blob_file() ? kBlobInspectionBytes : file.size_bytes;
-    if (const FileDamage damage = verify_file(database, file);
+    if (const FileDamage damage = verify_file(database, file, std::nullopt);
         damage.is_rewritten || !damage.error_message.empty()) {
       scan.damaged_names.push_back(file.get_name());
     }
@@ -163,7 +193,8 @@ void DamagedFiles::finish_repairs(rocksdb::DB& database) {
       store_repaired_blocks();
     }
   }
-  if (!is_cache_stale_ && !damage_.has_unexplained_damage() && !contains_table(files_)) {
+  if (waiter_count_ == 0 && !is_cache_stale_ && !damage_.has_unexplained_damage() &&
+      !contains_table(files_)) {
     set_compactions_stopped(database, false);
   }
 }
@@ -235,6 +266,13 @@ bool DamagedFiles::has_masks() const {
 
 FileDamage DamagedFiles::find_damage(rocksdb::DB& database, const LiveFile& file) const {
   FileDamage damage = inspect_file(file, database.GetOptions());
+  if (damage.has_damage() && !file.is_table() && !file.is_blob_file() &&
+      manifest_.rewrite_file(file) && !inspect_file(file, database.GetOptions()).has_damage()) {
+    PROBE("storage.manifest_rewritten");
+    spdlog::error("rebuilt the damaged manifest path={:?}: {}", file.path.string(),
+                  damage.error_message);
+    return {.is_rewritten = true};
+  }
   if (!damage.error_message.empty() && !list_live_names(database).contains(file.get_name())) {
     return {};
   }
@@ -266,6 +304,7 @@ void DamagedFiles::record_damage(rocksdb::DB& database,
                                  const std::map<std::string, FileDamage>& files) {
   if (contains_table(files)) {
     set_compactions_stopped(database, true);
+    wait_for_running_compactions(database, std::nullopt);
   }
   const std::set<std::string> live_names = list_live_names(database);
   std::vector<KeyInterval> intervals;
@@ -312,7 +351,6 @@ void DamagedFiles::publish_damage(const std::vector<KeyInterval>& new_intervals)
   file_system_->set_masked_blocks(std::move(blocks));
 }
 
-// Waits for the running compactions. One that reads the damage fails the next write.
 void DamagedFiles::set_compactions_stopped(rocksdb::DB& database, bool are_stopped) {
   if (are_compactions_stopped_.exchange(are_stopped) == are_stopped) {
     return;
@@ -323,8 +361,6 @@ void DamagedFiles::set_compactions_stopped(rocksdb::DB& database, bool are_stopp
   check_status(database.SetOptions({{"disable_auto_compactions", fmt::to_string(are_stopped)}}));
   if (are_stopped) {
     database.DisableManualCompaction();
-    check_status(database.PauseBackgroundWork());
-    check_status(database.ContinueBackgroundWork());
   } else {
     database.EnableManualCompaction();
   }

@@ -8,11 +8,14 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <utility>
 
+#include "base/units.h"
 #include "storage/damage_registry.h"
 #include "storage/file_inspection.h"
+#include "storage/manifest_copy.h"
 #include "storage/masking_file_system.h"
 
 namespace epochfs::storage {
@@ -43,8 +46,13 @@ class DamagedFiles {
   void load_masks(const proto::MaskRecord& masks);
   void inspect_recorded_files(rocksdb::DB& database);
 
-  // Records the damage of `file`, and returns it without the blocks that are already repaired.
-  FileDamage verify_file(rocksdb::DB& database, const LiveFile& file);
+  // Call it after the manifest may have grown. The damage of what it has copied is repaired.
+  void copy_manifest(rocksdb::DB& database) { manifest_.copy_new_records(get_manifest(database)); }
+
+  // Records the damage of `file`, and returns it without the blocks that are already repaired. It
+  // restarts the process if a running compaction outlasts `timeout`.
+  FileDamage verify_file(rocksdb::DB& database, const LiveFile& file,
+                         std::optional<Duration> timeout);
   // Implements KeyValueStore::verify_files.
   FileScan verify_files(rocksdb::DB& database, uint64_t number, uint64_t limit_bytes);
   // For a database that accepts no more writes. Returns whether `file` has damage, which the next
@@ -82,6 +90,7 @@ class DamagedFiles {
   const std::shared_ptr<MaskingFileSystem> file_system_;
   const Callbacks callbacks_;
   std::atomic<bool> are_compactions_stopped_ = true;
+  ManifestCopy manifest_;
   std::mutex repair_mutex_;
   mutable std::mutex read_mutex_;  // Guards `read_token_`.
   std::shared_ptr<const void> read_token_ = std::make_shared<char>();
@@ -89,6 +98,7 @@ class DamagedFiles {
   std::map<std::string, FileDamage> files_;  // By name.
   BlocksByTable repaired_blocks_;
   bool is_cache_stale_ = false;
+  int waiter_count_ = 0;  // The calls of verify_file that wait for running compactions.
 };
 
 }  // namespace epochfs::storage

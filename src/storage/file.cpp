@@ -7,10 +7,11 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
-#include <chrono>
-#include <thread>
 #include <utility>
+
+#include "base/unreadable_file.h"
 
 namespace epochfs::storage {
 namespace {
@@ -145,18 +146,25 @@ Result<std::string> read_file(const std::filesystem::path& path) {
 }
 
 Result<std::string> read_file_with_retries(const std::filesystem::path& path) {
-  constexpr int kRetryCount = 4;
-  constexpr std::chrono::milliseconds kRetryDelay(500);
-  for (int retry_count = 0;; ++retry_count) {
-    Result<std::string> content = read_file(path);
-    if (content || content.error().code != std::errc::io_error) {
-      return content;
+  return read_with_retries(path, read_file);
+}
+
+Result<ReadablePages> read_readable_pages(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const File file, File::open_path(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const uint64_t size_bytes, file.get_size());
+  ReadablePages content;
+  for (uint64_t offset = 0; offset < size_bytes; offset += ReadablePages::kPageBytes) {
+    const Result<std::string> page = file.read_range(offset, ReadablePages::kPageBytes);
+    if (page) {
+      content.bytes += *page;
+    } else if (page.error().code == std::errc::io_error) {
+      content.unreadable_page_indexes.insert(offset / ReadablePages::kPageBytes);
+      content.bytes.resize(std::min(offset + ReadablePages::kPageBytes, size_bytes));
+    } else {
+      return tl::unexpected(page.error());
     }
-    if (retry_count == kRetryCount) {
-      return make_error(kDamageErrorCode, "{}", content.error().message);
-    }
-    std::this_thread::sleep_for(kRetryDelay);
   }
+  return content;
 }
 
 Result<void> sync_directory(const std::filesystem::path& path) {

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -61,8 +62,16 @@ class File {
 };
 
 [[nodiscard]] Result<std::string> read_file(const std::filesystem::path& path);
-// Fails with kDamageErrorCode if the read keeps failing with EIO for two seconds.
+// Fails with kDamageErrorCode if the file has an unreadable sector. See base/unreadable_file.h.
 [[nodiscard]] Result<std::string> read_file_with_retries(const std::filesystem::path& path);
+
+struct ReadablePages {
+  static constexpr uint64_t kPageBytes = 4096;
+
+  std::string bytes;  // An unreadable page has zeros.
+  std::set<uint64_t> unreadable_page_indexes;
+};
+[[nodiscard]] Result<ReadablePages> read_readable_pages(const std::filesystem::path& path);
 
 // Each of these makes its change durable, including the entry in the parent directory.
 [[nodiscard]] Result<void> sync_directory(const std::filesystem::path& path);

@@ -150,20 +150,6 @@ size_t get_record_bytes(std::string_view manifest, size_t offset) {
                                                                                       : 0;
 }
 
-size_t get_intact_prefix_bytes(std::string_view manifest) {
-  size_t offset = 0;
-  while (offset < manifest.size()) {
-    const size_t rest_bytes = kManifestBlockBytes - (offset % kManifestBlockBytes);
-    const size_t size_bytes =
-        rest_bytes < kRecordHeaderBytes ? rest_bytes : get_record_bytes(manifest, offset);
-    if (size_bytes == 0) {
-      return offset;
-    }
-    offset += size_bytes;
-  }
-  return manifest.size();
-}
-
 Result<std::string> read_uncached_file(const Path& path) {
   RETURN_IF_ERROR(open_uncached_file(path));
   return read_file(path);
@@ -176,7 +162,7 @@ uint64_t get_manifest_number(std::string_view name) {
 // The database may be appending a record, or switching to a later manifest.
 Result<void> inspect_manifest(const LiveFile& file) {
   ASSIGN_OR_RETURN(const std::string manifest, read_uncached_file(file.path));
-  if (const size_t offset = get_intact_prefix_bytes(manifest); offset < file.size_bytes) {
+  if (const size_t offset = get_intact_manifest_bytes(manifest); offset < file.size_bytes) {
     return make_error(kDamageErrorCode, "the record at offset={} is damaged", offset);
   }
   const Path directory = file.path.parent_path();
@@ -228,6 +214,19 @@ LiveFile get_manifest(rocksdb::DB& database) {
   return manifest;
 }
 
+size_t get_intact_manifest_bytes(std::string_view manifest, size_t offset) {
+  while (offset < manifest.size()) {
+    const size_t rest_bytes = kManifestBlockBytes - (offset % kManifestBlockBytes);
+    const size_t size_bytes =
+        rest_bytes < kRecordHeaderBytes ? rest_bytes : get_record_bytes(manifest, offset);
+    if (size_bytes == 0) {
+      return offset;
+    }
+    offset += size_bytes;
+  }
+  return manifest.size();
+}
+
 FileDamage inspect_file(const LiveFile& file, const rocksdb::Options& options) {
   FileDamage damage;
   Result<void> result;
@@ -254,7 +253,7 @@ Result<void> verify_closed_manifest(const Path& directory, const std::string& sy
                       directory.string(), current);
   }
   ASSIGN_OR_RETURN(const std::string manifest, read_file(path));
-  const size_t intact_bytes = get_intact_prefix_bytes(manifest);
+  const size_t intact_bytes = get_intact_manifest_bytes(manifest);
   // A torn write is at the end, and leaves no complete record.
   bool is_damaged = (path.filename() == synced_name && intact_bytes < synced_bytes) ||
                     has_record_checksum(std::string_view(manifest).substr(intact_bytes));

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/result.h"
@@ -31,7 +32,7 @@ struct FileDamage {
   std::vector<DataBlockRange> blocks;  // The damaged data blocks of a table, in ascending order.
   std::string error_message;           // Of other damage. `blocks` is then empty.
   bool is_rebuildable = false;         // A start would end that other damage.
-  bool is_rewritten = false;           // The header or footer of a blob file is intact again.
+  bool is_rewritten = false;           // The manifest, or a blob file's metadata, is intact again.
 
   [[nodiscard]] bool has_damage() const { return !blocks.empty() || !error_message.empty(); }
 };
@@ -39,6 +40,9 @@ struct FileDamage {
 // In descending order of their numbers.
 [[nodiscard]] std::vector<LiveFile> list_live_files(rocksdb::DB& database);
 [[nodiscard]] LiveFile get_manifest(rocksdb::DB& database);
+
+// Returns the end of the intact records that follow `offset`, which is the end of a record.
+[[nodiscard]] size_t get_intact_manifest_bytes(std::string_view manifest, size_t offset = 0);
 
 // Reads all of `file` except the values of a blob file, whose next read will come from the disk. A
 // file that a compaction has deleted counts as damaged.

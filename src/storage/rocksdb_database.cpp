@@ -141,7 +141,8 @@ Result<std::unique_ptr<rocksdb::DB>> open_database(const std::filesystem::path& 
     if (!status.ok()) {
       database.reset();
     }
-  } while (status.IsCorruption() && rebuild_damaged_tables(directory, options));
+  } while ((status.IsCorruption() || is_damage(status)) &&
+           rebuild_damaged_tables(directory, options));
   if (is_unknown_format(status)) {
     return make_error(std::errc::not_supported,
                       "directory={:?} has a format that RocksDB {} cannot read. Start the build "
@@ -150,7 +151,7 @@ Result<std::unique_ptr<rocksdb::DB>> open_database(const std::filesystem::path& 
   }
   if (!status.ok()) {
     const std::errc code = status.IsNoSpace() ? std::errc::no_space_on_device : std::errc::io_error;
-    // An I/O error may be transient, so it does not retire the files.
+    // An I/O error may be transient, so the caller decides whether it is damage.
     return make_error(status.IsCorruption() || status.IsPathNotFound() ? kDamageErrorCode : code,
                       "RocksDB directory={:?}: {}", directory.string(), status.ToString());
   }

@@ -18,6 +18,7 @@ namespace epochfs::storage {
 namespace {
 
 constexpr std::chrono::milliseconds kScanPollInterval(10);
+constexpr Duration kCompactionTimeout = std::chrono::seconds(5);
 
 Result<void> check_read(const rocksdb::DB& database, const rocksdb::Status& status) {
   if (is_damage(status)) {
@@ -96,7 +97,10 @@ class SharedDatabase::Reader final : public RawReader {
     }
     spdlog::error("found damaged data in directory={:?}: {}", database->GetName(), error.message);
     if (const std::optional<LiveFile> table = find_named_table(*database, error.message)) {
-      if (!shared_.damaged_files_.verify_file(*database, *table).error_message.empty()) {
+      // The shard's thread reads the current state, and background jobs read snapshots.
+      const auto timeout =
+          snapshot_intervals_ == nullptr ? std::optional(kCompactionTimeout) : std::nullopt;
+      if (!shared_.damaged_files_.verify_file(*database, *table, timeout).error_message.empty()) {
         // A table of level 0 without a readable index fails the scans beyond its keys too.
         shared_.damage_.add_unreadable_interval({std::string(key), key < table->interval.end
                                                                        ? table->interval.end

@@ -139,6 +139,7 @@ class RocksDbStore final : public DiskStore {
 
   void collect_garbage(const CollectionLimits& limits) override {
     const std::shared_lock lock(replacement_mutex_);
+    damaged_files_.copy_manifest(*database_.acquire_handle());
     damage_recheck_.advance_tick(*database_.acquire_handle(), reader_.get_raw_reader());
     if (!may_compact()) {
       return;
@@ -173,6 +174,7 @@ class RocksDbStore final : public DiskStore {
     if (has_position) {
       store_flush_record(position);
     }
+    damaged_files_.copy_manifest(*database_.acquire_handle());
     update_blob_garbage_collection(*database_.acquire_handle());
   }
 

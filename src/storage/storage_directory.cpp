@@ -6,12 +6,15 @@
 #include <sys/stat.h>
 #include <xxhash.h>
 
+#include <bit>
 #include <utility>
 
 #include "base/probe.h"
 #include "storage/file.h"
 #include "storage/file_append_log.h"
 #include "storage/log_recovery.h"
+#include "storage/periodic_thread.h"
+#include "storage/retired_files.h"
 #include "storage/rocksdb_store.h"
 
 namespace epochfs::storage {
@@ -28,6 +31,13 @@ constexpr std::string_view kNewName = "new";
 constexpr std::string_view kFormatName = "FORMAT";
 constexpr std::string_view kLogName = "log";
 constexpr std::string_view kStoreName = "store";
+// See retired_files.h.
+constexpr std::string_view kRetiredLogName = "retired-log";
+constexpr std::string_view kRetiredStoreName = "retired-store";
+
+// The interval between two reads of retired files doubles up to this many times the first.
+constexpr Duration kRecheckInterval = std::chrono::seconds(2);
+constexpr uint64_t kMaxRecheckTicks = 128;
 
 std::string get_format_description(const StorageDirectoryOptions& options) {
   return fmt::format("epochfs {} version {}", options.has_store ? "replica" : "edge",
@@ -42,6 +52,13 @@ std::string encode_format_file(std::string_view description) {
 
 Result<void> verify_format(const Path& path, std::string_view expected_description) {
   const Result<std::string> content = read_file_with_retries(path);
+  // The segments and the tables have versions of their own.
+  if (!content && content.error().code == kDamageErrorCode) {
+    spdlog::error("replacing an unreadable file: {}", content.error().message);
+    const Path new_path = path.string() + ".new";
+    RETURN_IF_ERROR(write_file_durably(new_path, encode_format_file(expected_description)));
+    return rename_durably(new_path, path);
+  }
   if (!content) {
     const bool is_missing = content.error().code == std::errc::no_such_file_or_directory;
     return make_error(is_missing ? kDamageErrorCode : content.error().code, "{}",
@@ -75,6 +92,31 @@ bool is_damaged(const Result<void>& result) {
   return !result && result.error().code == kDamageErrorCode;
 }
 
+// Returns the name of the file in `directory` that `result` blames, if it has an unreadable sector.
+Path find_unreadable_file(const Path& directory, const Result<void>& result) {
+  if (result || result.error().code != std::errc::io_error) {
+    return {};
+  }
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const Path name = entry->path().filename();
+    if (result.error().message.find('/' + name.string()) != std::string::npos &&
+        is_damaged(read_file_with_retries(entry->path()).map([](const std::string&) {}))) {
+      return name;
+    }
+  }
+  return {};
+}
+
+bool has_target(const Path& link_path) { return check_existence(link_path).value_or(true); }
+
+void remove_link(const Path& link_path) {
+  if (std::error_code error; std::filesystem::is_symlink(link_path, error)) {
+    get_or_abort(remove_durably(link_path));
+  }
+}
+
 class LockedDirectory final : public StorageDirectory {
  public:
   LockedDirectory(Runtime& runtime, StorageDirectoryOptions options, File lock)
@@ -93,6 +135,9 @@ class LockedDirectory final : public StorageDirectory {
     return check_existence(options_.path / kDamagedName).value_or(true);
   }
 
+  void abandon_retired_log() override { remove_link(retired_log_link_); }
+  void abandon_retired_store() override { remove_link(retired_store_link_); }
+
   Result<void> open_or_create_files() {
     const Result<void> format =
         verify_format(current_path_ / kFormatName, get_format_description(options_));
@@ -103,19 +148,49 @@ class LockedDirectory final : public StorageDirectory {
       RETURN_IF_ERROR(format);
     }
     // The store comes first, so that an unknown version of it leaves the log alone.
-    if (const Result<void> result = open_store(); is_damaged(result)) {
-      RETURN_IF_ERROR(
-          replace_files(current_path_ / kStoreName, result.error(), create_rocksdb_store));
-      RETURN_IF_ERROR(remove_durably(get_damage_path(current_path_ / kStoreName)));
-      RETURN_IF_ERROR(open_store());
-    } else {
-      RETURN_IF_ERROR(result);
+    RETURN_IF_ERROR(open_or_replace_store());
+    RETURN_IF_ERROR(open_or_replace_log());
+    if (has_target(retired_log_link_) || has_target(retired_store_link_)) {
+      recheck_thread_ = start_periodic_thread(
+          kRecheckInterval, [this](const std::stop_token&) { recheck_retired_files(); });
     }
-    Result<void> result = open_log();
+    return {};
+  }
+
+ private:
+  Result<void> open_or_replace_store() {
+    const Path store_path = current_path_ / kStoreName;
+    RETURN_IF_ERROR(restore_retired_store(retired_store_link_, store_path));
+    Result<void> result = open_store();
+    Path unreadable_name = find_unreadable_file(store_path, result);
+    // RocksDB writes a new one, and nothing depends on it.
+    if (unreadable_name == "IDENTITY") {
+      RETURN_IF_ERROR(remove_durably(store_path / unreadable_name));
+      result = open_store();
+      unreadable_name = find_unreadable_file(store_path, result);
+    }
+    if (!is_damaged(result) && unreadable_name.empty()) {
+      return result;
+    }
+    RETURN_IF_ERROR(
+        replace_files(store_path, result.error(), create_rocksdb_store, unreadable_name));
+    RETURN_IF_ERROR(remove_durably(get_damage_path(store_path)));
+    return open_store();
+  }
+
+  Result<void> open_or_replace_log() {
+    const Path log_path = current_path_ / kLogName;
+    Result<void> result = retry_while_disk_is_full(options_.on_disk_full, [&] {
+      return restore_retired_log(retired_log_link_, log_path,
+                                 /*keeps_records=*/!options_.has_store);
+    });
+    if (!result && !is_damaged(result)) {
+      return result;
+    }
+    result = open_log();
     if (!is_damaged(result)) {
       return result;
     }
-    const Path log_path = current_path_ / kLogName;
     RETURN_IF_ERROR(replace_files(log_path, result.error(), [&](const Path& path) {
       return options_.has_store ? copy_intact_log_suffix(log_path, path)
                                 : create_file_append_log(path);
@@ -123,7 +198,16 @@ class LockedDirectory final : public StorageDirectory {
     return open_log();
   }
 
- private:
+  void recheck_retired_files() {
+    ++recheck_tick_count_;
+    if ((std::has_single_bit(recheck_tick_count_) || recheck_tick_count_ % kMaxRecheckTicks == 0) &&
+        (is_retired_log_intact(retired_log_link_) ||
+         is_retired_store_readable(retired_store_link_))) {
+      spdlog::warn("retired files of path={:?} are readable again", options_.path.string());
+      options_.on_damage();
+    }
+  }
+
   [[nodiscard]] Result<void> create_files(const Path& path) const {
     RETURN_IF_ERROR(create_file_append_log(path / kLogName));
     if (options_.has_store) {
@@ -164,22 +248,26 @@ class LockedDirectory final : public StorageDirectory {
 
   // Retires `path` if it exists, and gives its name to the directory that `create` makes.
   Result<void> replace_files(const Path& path, const Error& damage,
-                             const std::function<Result<void>(const Path&)>& create) {
+                             const std::function<Result<void>(const Path&)>& create,
+                             const Path& unreadable_name = {}) {
     const Path new_path = options_.path / kNewName;
     RETURN_IF_ERROR(remove_durably(new_path));
     RETURN_IF_ERROR(create(new_path));
     ASSIGN_OR_RETURN(const bool has_existed, check_existence(current_path_));
     if (has_existed) {
-      RETURN_IF_ERROR(retire_files(path, damage));
+      RETURN_IF_ERROR(retire_files(path, damage, unreadable_name));
     }
     return rename_durably(new_path, path);
   }
 
-  Result<void> retire_files(const Path& path, const Error& damage) {
+  // `unreadable_name` is the file that keeps a store from opening, if one does.
+  Result<void> retire_files(const Path& path, const Error& damage,
+                            const Path& unreadable_name = {}) {
     PROBE("storage.damaged_directory");
     const Path damaged_path = options_.path / kDamagedName;
     // Nothing else bounds an edge's retired logs.
-    if (!options_.has_store) {
+    ASSIGN_OR_RETURN(const bool exists, check_existence(path));
+    if (!options_.has_store && exists) {
       RETURN_IF_ERROR(remove_durably(damaged_path));
     }
     RETURN_IF_ERROR(create_directories_durably(damaged_path));
@@ -191,9 +279,14 @@ class LockedDirectory final : public StorageDirectory {
     }
     spdlog::error("storage is damaged; path={:?} moves to path={:?}: {}", path.string(),
                   retired_path.string(), damage.message);
-    ASSIGN_OR_RETURN(const bool exists, check_existence(path));
     if (!exists) {
       return {};
+    }
+    // A replica's files have no value while earlier ones may still be restored.
+    if (path.stem() == kLogName && !has_target(retired_log_link_)) {
+      RETURN_IF_ERROR(link_retired_files(retired_log_link_, retired_path));
+    } else if (!unreadable_name.empty() && !has_target(retired_store_link_)) {
+      RETURN_IF_ERROR(link_retired_files(retired_store_link_, retired_path / unreadable_name));
     }
     // Only this record tells which keys of a store are wrong.
     if (const Result<std::string> record = read_file(get_damage_path(path));
@@ -206,9 +299,13 @@ class LockedDirectory final : public StorageDirectory {
   Runtime& runtime_;
   const StorageDirectoryOptions options_;
   const Path current_path_;
+  const Path retired_log_link_ = current_path_ / kRetiredLogName;
+  const Path retired_store_link_ = current_path_ / kRetiredStoreName;
   File lock_;  // Released after the log and the store are closed.
   std::unique_ptr<AppendLog> log_;
   std::unique_ptr<DiskStore> store_;
+  uint64_t recheck_tick_count_ = 0;
+  std::jthread recheck_thread_;
 };
 
 }  // namespace

@@ -49,6 +49,10 @@ class StorageDirectory {
   // Only with `has_store`.
   [[nodiscard]] virtual DiskStore& get_store() = 0;
   [[nodiscard]] virtual bool has_retired_files() const = 0;
+  // A replica calls this before it makes a promise that a restored log would lack.
+  virtual void abandon_retired_log() = 0;
+  // A replica calls this once its store has replaced the retired one.
+  virtual void abandon_retired_store() = 0;
 };
 
 // Opens `options.path`, creating it and its parents if necessary, with mode 0700.
@@ -57,6 +61,9 @@ class StorageDirectory {
 // peers supply what it held. A replica keeps the other of the two, and the records after the last
 // damage of its log. An edge starts empty. A locked directory, an unknown format version and other
 // errors fail and change nothing.
+//
+// If a retired log becomes intact, or a retired store readable, `on_damage` runs and the next open
+// restores it. An edge keeps the records of its later log too, and a replica drops them.
 //
 // Calls no method of `runtime`, so any thread may open. `runtime` must outlive the result.
 [[nodiscard]] Result<std::unique_ptr<StorageDirectory>> open_storage_directory(

@@ -129,7 +129,8 @@ Result<std::string> replace_metadata(const std::string& table,
 }
 
 Result<std::string> build_replacement(const LiveFile& file) {
-  ASSIGN_OR_RETURN(const std::string table, read_file(file.path));
+  ASSIGN_OR_RETURN(const ReadablePages content, read_readable_pages(file.path));
+  const std::string& table = content.bytes;
   if (table.size() != file.size_bytes || table.size() < kFooterBytes ||
       has_later_format(std::string_view(table).substr(table.size() - kFooterBytes))) {
     return make_error(std::errc::not_supported, "its size or format version is unexpected");
@@ -184,7 +185,8 @@ bool rebuild_damaged_tables(const std::filesystem::path& directory, rocksdb::Opt
   for (const LiveFile& file : list_tables(directory, options)) {
     const std::string path = file.path;
     const auto blocks = TableFile::open_path(path).and_then(&TableFile::list_data_blocks);
-    if (blocks || blocks.error().code != kDamageErrorCode) {
+    if (blocks ||
+        (blocks.error().code != kDamageErrorCode && blocks.error().code != std::errc::io_error)) {
       continue;
     }
     if (const Result<void> result = rebuild_table(file); result) {

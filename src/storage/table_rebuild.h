@@ -9,7 +9,7 @@
 namespace epochfs::storage {
 
 // Rebuilds the metadata of each table of the closed database in `directory` whose index, filter,
-// properties or footer is damaged. Returns whether it has changed a table.
+// properties or footer is damaged or unreadable. Returns whether it has changed a table.
 //
 // RocksDB has no call that reads a table without its index. The data blocks of the pinned table
 // format delimit themselves, and the manifest has the first and last key. A table is rebuilt only

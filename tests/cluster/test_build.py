@@ -1,11 +1,14 @@
 """The main job at 40 ms with default settings, on a small real project."""
 
 import filecmp
+import json
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
+from harness import run_epochfs, wait_until
 
 PROJECT = Path("/usr/src/googletest")
 PROGRAM = Path("output/googletest/sample1_unittest")
@@ -45,6 +48,46 @@ def test_build_is_visible_on_another_mount_and_survives_a_restart(start_cluster,
     subprocess.run(["rm", "-r", "output", PROJECT.name], cwd=writer, check=True)
     assert os.listdir(reader) == []
     cluster.check_file_system(0)
+
+
+def test_build_reads_back_equal_while_a_server_with_damaged_tables_leads(start_cluster, tmp_path):
+    cluster = start_cluster(servers=3, shards=1, rtt="4ms")
+    writer, reader = cluster.mounts
+
+    def get_shard():
+        return json.loads(cluster.run_admin("status", "--json").stdout)["shards"][0]
+
+    def damage_tables():
+        for path in cluster.directory.glob("data/server-0/shard-0/current/store/*.sst"):
+            with path.open("r+b") as file:
+                # The data blocks precede the metadata.
+                for offset in range(100, path.stat().st_size * 3 // 4, 40_000):
+                    byte = os.pread(file.fileno(), 1, offset)[0]
+                    os.pwrite(file.fileno(), bytes([byte ^ 1]), offset)
+
+    unpack_and_configure(writer)
+    cluster.down()
+    cluster.up()
+    wait_until(lambda: get_shard()["leader"] == 0)
+    with subprocess.Popen(MAKE, cwd=writer, stdout=subprocess.PIPE) as make:
+        assert any(b"Building" in line for line in make.stdout)
+        damage_tables()
+        make.communicate()
+    assert make.returncode == 0
+    shutil.copytree(writer, tmp_path / "copy", symlinks=True)
+    cluster.down()
+    damage_tables()
+    cluster.up()
+
+    wait_until(lambda: get_shard()["leader"] == 0)
+    subprocess.run(["diff", "-r", tmp_path / "copy", reader], check=True)
+    check_build_result(cluster)
+    assert "found a damaged block" in (cluster.directory / "log/server-0.log").read_text()
+    wait_until(lambda: run_epochfs("fsck", reader, check=False).returncode == 0)
+    cluster.down()
+    cluster.up()
+    wait_until(lambda: get_shard()["leader"] == 0)
+    subprocess.run(["diff", "-r", tmp_path / "copy", reader], check=True)
 
 
 @pytest.mark.parametrize("server_index", range(5))

@@ -86,6 +86,22 @@ def test_fsck_reports_each_damaged_replica_and_all_are_repaired(start_cluster, d
 
 
 @pytest.mark.parametrize("server_count", [1, 3])
+def test_damaged_manifests_of_all_running_replicas_are_repaired(start_cluster, server_count):
+    cluster = start_cluster(servers=server_count, shards=1, edges=0, rtt="0ms")
+    (cluster.mounts[0] / "small").write_bytes(make_small_content(0))
+    for path in cluster.directory.glob("data/*/shard-0/current/store/MANIFEST-*"):
+        with path.open("r+b") as file:
+            file.write(b"damage")
+
+    assert len(list_defects(cluster)) == server_count
+    assert list_defects(cluster) == []
+    cluster.down()
+    cluster.up()
+    assert (cluster.mounts[1] / "small").read_bytes() == make_small_content(0)
+    assert not list(cluster.directory.glob("data/*/shard-0/damaged"))
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
 def test_damaged_table_footers_of_all_running_replicas_are_repaired(start_cluster, server_count):
     cluster = start_cluster(servers=server_count, shards=1, edges=0, rtt="0ms")
     (cluster.mounts[0] / "small").write_bytes(make_small_content(0))

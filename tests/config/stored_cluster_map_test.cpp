@@ -6,6 +6,7 @@
 #include "base/whole_file.h"
 #include "config/cluster_config.h"
 #include "model/cluster_map.h"
+#include "model/restore_plan.h"
 #include "support/temporary_directory.h"
 
 namespace epochfs::config {
@@ -50,6 +51,22 @@ TEST(StoredClusterMap, RestoredMapThatAnOlderReleaseHasWrittenIsRefused) {
       replace_file(directory.get_path() / "cluster-map",
                    fmt::format("{:016x}\n{}", XXH3_64bits(body.data(), body.size()), body)));
   EXPECT_FALSE(load_stored_cluster_map(directory.get_path()));
+}
+
+TEST(StoredClusterMap, TestCopyThatReplacesTheClusterGetsTheEdgesOfTheClusterFile) {
+  const TemporaryDirectory directory;
+  const proto::ClusterMap file_map = load_cluster_config(EXAMPLE_CONFIG_PATH).value().cluster_map;
+  proto::RestorePlan plan;
+  plan.set_cluster_id(1);
+  ASSERT_TRUE(store_cluster_map(directory.get_path(), apply_restore_plan(file_map, plan)));
+  plan.set_cluster_id(2);
+  plan.add_replaced_cluster_ids(0);
+
+  ASSERT_TRUE(restore_cluster_maps(directory.get_path(), file_map, plan));
+
+  ASSERT_FALSE(list_all_edge_addresses(file_map).empty());
+  EXPECT_EQ(list_all_edge_addresses(*load_stored_cluster_map(directory.get_path()).value()),
+            list_all_edge_addresses(file_map));
 }
 
 TEST(StoredClusterMap, FormatLineNamesTheFormatVersionOfTheMap) {

@@ -180,6 +180,28 @@ TEST_P(EdgeRecoveryTest, KeepsEdgeBackedLeasesWhileTheSiteIsCut) {
   EXPECT_THAT(reader_.wait_for_root_names(acquisition_id), ElementsAre("1"));
 }
 
+TEST_P(EdgeRecoveryTest, FollowerRelaysToEdgesThatTheLeaderCannotReach) {
+  writer_.prepare_creations();
+  create_epochs(3);
+  append_epochs_to_all_edges();
+  const std::string leader_address = cluster_.wait_for_leader(GetParam()).get_address();
+  for (const uint32_t edge_index : {0, 1, 2}) {
+    cluster_.get_network().cut_one_way(leader_address, get_edge(edge_index).get_address());
+  }
+  writer_.stop_renewals();
+  writer_.wait_for_phase(proto::SESSION_PHASE_RECOVERING);
+
+  proto::Message eviction;
+  eviction.mutable_eviction_request()->set_session_id(writer_.get_session_id());
+  eviction.mutable_eviction_request()->set_evict(true);
+  for (int count = 0; count < 100; ++count) {
+    cluster_.run_for(std::chrono::milliseconds(100));
+    const auto reply = cluster_.send_request(GetParam(), eviction);
+    ASSERT_FALSE(reply && reply->session_state().is_evicted());
+  }
+  EXPECT_EQ(wait_for_final_sequence(), 3);
+}
+
 TEST_P(EdgeRecoveryTest, RevokesExclusiveLeasesWhileTheSiteIsCut) {
   writer_.prepare_creations(proto::LEASE_MODE_EXCLUSIVE);
   create_epochs(2);

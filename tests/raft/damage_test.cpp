@@ -222,6 +222,42 @@ TEST_F(RaftDamage, RetiredFilesMayMakeRoomForACopyOnceTheLeaderHasVerifiedItsSto
       [&] { return group.get_store(2).get_damage().are_retired_files_redundant(); }, 60s));
 }
 
+// Member 1 needs a copy, and only member 2 has the keys that the leader cannot read.
+class RaftDamageDuringCopy : public RaftDamage {
+ protected:
+  void SetUp() override {
+    RaftDamage::SetUp();
+    group.crash_member(1);
+    ASSERT_TRUE(group.commit_batches(100, 1000));
+    ASSERT_EQ(group.find_leader(), 0);
+    group.set_message_filter([this](ServerId, proto::RaftMessage& message) {
+      if (message.has_snapshot_chunk() && !std::exchange(has_copy_started, true)) {
+        group.get_store(0).get_damage().add_interval({keys[7], keys[9]});
+      }
+      return !has_copy_started || message.sender_id() != 2;
+    });
+    group.start_member(1);
+    ASSERT_TRUE(group.get_world().run_until([this] { return has_copy_started; }));
+    group.crash_member(2);
+    group.isolate_members({});
+  }
+
+  bool has_copy_started = false;
+};
+
+TEST_F(RaftDamageDuringCopy, LogDoesNotPassTheOnlyIntactMember) {
+  EXPECT_FALSE(group.commit_batches(100, 1000));
+  group.start_member(2);
+  ASSERT_TRUE(wait_for_damaged_count(0));
+  EXPECT_TRUE(group.wait_for_convergence());
+}
+
+TEST_F(RaftDamageDuringCopy, ShardContinuesOnceThatMemberIsDeclaredLost) {
+  group.get_world().run_for(30s);
+  ASSERT_TRUE(group.declare_members_lost({2}));
+  EXPECT_TRUE(group.commit_batches(1));
+}
+
 TEST_F(RaftDamage, ScrubKeepsItsRate) {
   const auto get_health = [&] { return group.get_replica(1).get_store_health(); };
   ASSERT_TRUE(group.get_world().run_until([&] { return !get_health().is_scrubbing(); }));

@@ -53,6 +53,28 @@ TEST(RaftRecovery, EmptyMajorityDoesNotBootstrapGroup) {
   EXPECT_TRUE(group.commit_batches(1));
 }
 
+// The filter stands for a second process of member 2, which has verified itself with both peers.
+TEST(RaftRecovery, SupersededProcessFormsNoMajority) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.wait_for_convergence());
+  ASSERT_EQ(group.find_leader(), 0);
+  bool has_reached_leader = false;
+  group.set_message_filter([&](ServerId destination, proto::RaftMessage& message) {
+    if (message.sender_id() == 2 && destination == 0 && !std::exchange(has_reached_leader, true)) {
+      message.set_incarnation(message.incarnation() + 1);
+    }
+    return message.sender_id() != 1 && destination != 1;
+  });
+
+  // Member 1 and the second process may elect a leader meanwhile.
+  group.get_world().run_for(10s);
+  EXPECT_FALSE(group.commit_batches(1));
+
+  group.isolate_members({});
+  EXPECT_TRUE(group.commit_batches(1));
+  EXPECT_TRUE(group.wait_for_convergence());
+}
+
 TEST(RaftRecovery, EmptyMemberNeverElectsLaggingMember) {
   ReplicaGroup group({});
   ASSERT_TRUE(group.wait_for_convergence());

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <cerrno>
 #include <mutex>
+#include <string>
 #include <vector>
 
 #include "storage/file.h"
@@ -27,6 +28,8 @@ struct FaultyByte {
 std::atomic<bool> has_faults = false;
 std::mutex fault_mutex;
 std::vector<FaultyByte> faulty_bytes;
+std::string outage_directory;
+std::atomic<bool> is_read_blocked = false;
 
 ssize_t read_with_faults(int descriptor, char* buffer, size_t size_bytes, uint64_t offset) {
   const ssize_t result = syscall(SYS_pread64, descriptor, buffer, size_bytes, offset);
@@ -34,7 +37,14 @@ ssize_t read_with_faults(int descriptor, char* buffer, size_t size_bytes, uint64
   if (result <= 0 || !has_faults || fstat(descriptor, &status) != 0) {
     return result;
   }
-  const std::scoped_lock lock(fault_mutex);
+  std::unique_lock lock(fault_mutex);
+  if (!outage_directory.empty() &&
+      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor))
+          .string()
+          .starts_with(outage_directory)) {
+    errno = EIO;
+    return -1;
+  }
   for (FaultyByte& byte : faulty_bytes) {
     if (byte.inode_number != status.st_ino || byte.offset < offset ||
         byte.offset >= offset + result || buffer[byte.offset - offset] != byte.value) {
@@ -45,6 +55,15 @@ ssize_t read_with_faults(int descriptor, char* buffer, size_t size_bytes, uint64
       return -1;
     }
     ++byte.read_count;
+    if (byte.fault == ReadFault::kBlocking) {
+      if (byte.read_count == 1) {
+        is_read_blocked = true;
+        lock.unlock();
+        is_read_blocked.wait(true);
+        return result;
+      }
+      continue;
+    }
     uint64_t mask = byte.fault == ReadFault::kIntermittent ? byte.read_count % 2 : 1;
     mask += byte.fault == ReadFault::kChangingByte ? byte.read_count % UINT8_MAX : 0;
     buffer[byte.offset - offset] = static_cast<char>(buffer[byte.offset - offset] ^ mask);
@@ -65,8 +84,19 @@ void add_read_fault(const std::filesystem::path& path, uint64_t offset, ReadFaul
   }
 }
 
+void add_disk_outage(const std::filesystem::path& directory) {
+  const std::scoped_lock lock(fault_mutex);
+  outage_directory = std::filesystem::canonical(directory);
+  has_faults = true;
+}
+
+bool has_blocked_read() { return is_read_blocked; }
+
 void clear_read_faults() {
   const std::scoped_lock lock(fault_mutex);
+  outage_directory.clear();
+  is_read_blocked = false;
+  is_read_blocked.notify_all();
   faulty_bytes.clear();
   has_faults = false;
 }

@@ -11,11 +11,15 @@ enum class ReadFault : uint8_t {
   kChangingByte,  // Another wrong one at each read.
   kIntermittent,  // Every second read returns the right byte.
   kIoError,
+  kBlocking,  // The first read waits for clear_read_faults.
 };
 
 // Affects each read that includes `offset` of the file that is now at `path`, until that byte
 // is overwritten.
 void add_read_fault(const std::filesystem::path& path, uint64_t offset, ReadFault fault);
+// Makes each read of a file beneath `directory` fail with EIO.
+void add_disk_outage(const std::filesystem::path& directory);
+[[nodiscard]] bool has_blocked_read();
 void clear_read_faults();
 
 }  // namespace epochfs::storage

@@ -1,3 +1,5 @@
+#include <latch>
+#include <mutex>
 #include <thread>
 #include "storage/read_faults.h"
 
@@ -222,6 +224,105 @@ TEST_F(StorageDirectoryTest, ReadErrorOfTheLogThatEndsIsNoDamage) {
     clear_read_faults();
   });
   expect_original_content();
+}
+
+TEST_F(StorageDirectoryTest, OutageOfTheDiskFailsTheStartAndRetiresNothing) {
+  add_disk_outage(path);
+  const auto directory = open_directory();
+  clear_read_faults();
+
+  EXPECT_EQ(directory.error().code, std::errc::io_error);
+  EXPECT_FALSE(std::filesystem::exists(path / "damaged"));
+  expect_original_content();
+}
+
+TEST_F(StorageDirectoryTest, UnreadableFormatFileRetiresNothing) {
+  add_read_fault(find_file("FORMAT"), 0, ReadFault::kIoError);
+  expect_original_content();
+  clear_read_faults();
+}
+
+TEST_F(StorageDirectoryTest, RetiredLogReturnsOnceItIsReadable) {
+  std::latch restart(1);
+  std::once_flag flag;
+  add_read_fault(find_file(".segment"), 0, ReadFault::kIoError);
+  std::unique_ptr<StorageDirectory> directory = get_or_abort(open_storage_directory(
+      process,
+      {.path = path, .on_damage = [&] { std::call_once(flag, [&] { restart.count_down(); }); }}));
+  ASSERT_THAT(replay_payloads(directory->get_log()), IsEmpty());
+  directory->get_log().append_record("of a replica that awaits its peers");
+  sync_log(directory->get_log());
+
+  clear_read_faults();
+  restart.wait();
+  directory.reset();
+
+  expect_original_content();
+  EXPECT_FALSE(get_or_abort(open_directory())->has_retired_files());
+}
+
+TEST_F(StorageDirectoryTest, UnreadableMetadataOfATableIsRebuilt) {
+  // The data blocks end just before the last page.
+  RecordMap records;
+  for (const char* key : {"a", "b", "c", "d"}) {
+    records[key] = block.substr(0, 950);
+  }
+  {
+    const std::unique_ptr<StorageDirectory> directory = get_or_abort(open_directory());
+    directory->get_store().apply_batch(make_batch({records.begin(), records.end()}));
+    directory->get_store().flush_batches();
+  }
+  const std::filesystem::path table_path = list_files(path, ".sst").back();
+  add_read_fault(table_path, std::filesystem::file_size(table_path) - 1, ReadFault::kIoError);
+
+  const std::unique_ptr<StorageDirectory> directory = get_or_abort(open_directory());
+  clear_read_faults();
+  EXPECT_FALSE(directory->has_retired_files());
+  EXPECT_EQ(directory->get_store().get_value("b"), records.at("b"));
+}
+
+TEST_F(StorageDirectoryTest, StoreWithAnUnreadableFileIsRetiredUntilThatIsReadable) {
+  get_or_abort(open_directory())->get_store().get_damage().add_interval({"x", "y"});
+  for (const std::string_view name_part : {"CURRENT", "MANIFEST", ".sst"}) {
+    add_read_fault(find_file(name_part), std::filesystem::file_size(find_file(name_part)) - 1,
+                   ReadFault::kIoError);
+    expect_empty_with_old_files_kept(name_part);
+    clear_read_faults();
+
+    const std::unique_ptr<StorageDirectory> directory = get_or_abort(open_directory());
+    EXPECT_EQ(directory->get_store().get_value("block"), block) << name_part;
+    EXPECT_FALSE(directory->get_store().read_value("x")) << name_part;
+    EXPECT_FALSE(directory->has_retired_files()) << name_part;
+  }
+}
+
+TEST_F(StorageDirectoryTest, AbandonedLogDoesNotReturn) {
+  add_read_fault(find_file(".segment"), 0, ReadFault::kIoError);
+  get_or_abort(open_directory())->abandon_retired_log();
+  clear_read_faults();
+
+  expect_empty_with_old_files_kept(".segment");
+}
+
+TEST_F(StorageDirectoryTest, EdgeKeepsTheRecordsOfBothLogs) {
+  const StorageDirectoryOptions options{
+      .path = root_directory / "edge", .has_store = false, .segment_bytes = 1};
+  const auto append_records = [&](const std::vector<std::string>& records) {
+    const auto directory = get_or_abort(open_storage_directory(process, options));
+    std::vector<std::string> payloads = replay_payloads(directory->get_log());
+    for (const std::string& record : records) {
+      directory->get_log().append_record(record);
+      sync_log(directory->get_log());
+    }
+    return payloads;
+  };
+  append_records({"1", "2"});
+  add_read_fault(list_files(options.path, ".segment").front(), 0, ReadFault::kIoError);
+  EXPECT_THAT(append_records({"3", "4"}), IsEmpty());
+  clear_read_faults();
+
+  EXPECT_THAT(append_records({"5"}), ElementsAre("1", "2", "3", "4"));
+  EXPECT_THAT(append_records({}), ElementsAre("1", "2", "3", "4", "5"));
 }
 
 TEST_F(StorageDirectoryTest, TableOfALaterRocksDbIsRefusedAndKept) {

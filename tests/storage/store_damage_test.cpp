@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
 #include <stdexcept>
+#include <thread>
+#include <tuple>
 
 #include "read_faults.h"
 #include "storage/damage_registry.h"
@@ -255,12 +257,41 @@ TEST_F(StoreDamage, VerificationRewritesTheHeaderAndFooterOfABlobFile) {
   expect_intact_store();
 }
 
-TEST_F(StoreDamage, VerificationFindsDamageInTheManifest) {
+TEST_F(StoreDamage, VerificationRewritesEachByteOfTheManifest) {
+  write_records("3");
   const std::filesystem::path path = list_files(directory, "MANIFEST").back();
-  flip_bit(path, 20);
+  const std::string content = get_or_abort(read_file(path));
+  for (uint64_t offset = 0; offset < content.size(); offset += 20) {
+    flip_bit(path, offset);
+    EXPECT_THAT(verify_files(), ElementsAre(path.filename())) << offset;
+    ASSERT_EQ(get_or_abort(read_file(path)), content) << offset;
+  }
+  write_records("4");
+  expect_intact_store();
+}
+
+TEST_F(StoreDamage, MissingManifestNeedsAReplacement) {
+  const std::filesystem::path path = list_files(directory, "MANIFEST").back();
+  std::filesystem::remove(path);
 
   EXPECT_THAT(verify_files(), ElementsAre(path.filename()));
   EXPECT_TRUE(store->get_damage().needs_replacement());
+}
+
+TEST_F(StoreDamage, ReadOfADamagedBlockDoesNotWaitForALongCompaction) {
+  add_read_fault(table, find_value_offset(table, "210"), ReadFault::kBlocking);
+  for (int index = 0; index < 6; ++index) {  // Eight tables start a compaction.
+    store->apply_batch(make_batch({{"100", expected["100"]}, {"219", expected["219"]}}));
+    store->flush_batches();
+  }
+  while (!has_blocked_read()) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  add_read_fault(table, find_value_offset(table, "150"), ReadFault::kWrongByte);
+
+  EXPECT_THROW(std::ignore = store->read_value("150"), std::runtime_error);
+  EXPECT_THAT(store->get_damage().list_damaged_files(), ElementsAre(table.filename()));
+  clear_read_faults();
 }
 
 TEST_F(StoreDamage, DamagedFilterIsRebuiltAtTheNextStart) {

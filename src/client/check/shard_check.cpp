@@ -109,6 +109,7 @@ void ShardCheck::send_request(Replica& replica, bool includes_records) {
   options.map_version.reset();
   replica.link = std::make_unique<ShardLink>(runtime_, std::move(options));
   proto::Message message;
+  message.set_destination_server_id(replica.server_id);
   proto::ReplicaCheckRequest& request = *message.mutable_replica_check_request();
   request.set_check_id(check_id_);
   request.set_includes_records(includes_records);

@@ -33,7 +33,9 @@ ReplicaSurvey::ReplicaSurvey(Runtime& runtime, const proto::ClusterMap& cluster_
                                       finish_request(key);
                                     },
                                 .on_closed = [this, key](const Error&) { finish_request(key); }});
-      connection->send_message(request);
+      proto::Message message = request;
+      message.set_destination_server_id(server_id);
+      connection->send_message(std::move(message));
     }
   }
   timer_.start_once(connections_.empty() ? Duration::zero() : kSurveyTimeout,

@@ -110,7 +110,9 @@ Coordinator::Coordinator(LeaderContext& context, Participant& participant,
     if (record.state().lease_duration_ms() == 0) {
       // Format version 1 stored no duration. The session was opened with that of the cluster file.
       record.mutable_state()->set_lease_duration_ms(context.get_cluster_map().lease_duration_ms());
-      SessionContext{context, participant, flow_control_, deltas_, revocations_.get_set(), record}
+      SessionContext{context, participant,  flow_control_,
+                     deltas_, edge_router_, revocations_.get_set(),
+                     record}
           .store_record();
     }
     add_session(std::move(record)).extend_first_timeout();
@@ -267,7 +269,8 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
   record_.set_last_session_number(record_.last_session_number() + 1);
   context_.get_records().put_record(encode_record_key(RecordPrefix::kCoordinator),
                                     serialize_message(record_));
-  SessionContext session{context_, participant_, flow_control_, deltas_, revocations_.get_set()};
+  SessionContext session{context_, participant_, flow_control_,
+                         deltas_,  edge_router_, revocations_.get_set()};
   proto::SessionState& state = *session.record.mutable_state();
   state.set_session_id(make_id(context_.get_shard_id(), record_.last_session_number()));
   state.set_phase(proto::SESSION_PHASE_ACTIVE);
@@ -337,7 +340,7 @@ Result<void> Coordinator::handle_eviction_request(const proto::EvictionRequest& 
     session.release_edge_logs();
   } else {
     const uint64_t query_id = ++last_query_id_;
-    epoch_queries_.try_emplace(query_id, context_, revocations_.get_set(), record,
+    epoch_queries_.try_emplace(query_id, context_, revocations_.get_set(), edge_router_, record,
                                request.read_after_sequence(), requester,
                                [this, query_id] { epoch_queries_.erase(query_id); });
   }
@@ -381,7 +384,7 @@ void Coordinator::notify_revoked_sessions() {
 CoordinatedSession& Coordinator::add_session(proto::SessionRecord record) {
   const SessionId session_id = record.state().session_id();
   sessions_.try_emplace(session_id,
-                        SessionContext{context_, participant_, flow_control_, deltas_,
+                        SessionContext{context_, participant_, flow_control_, deltas_, edge_router_,
                                        revocations_.get_set(), std::move(record)},
                         [this, session_id] { replace_session_with_outcome(session_id); });
   return sessions_.at(session_id);

@@ -68,6 +68,7 @@ class Coordinator {
   bool has_opened_session_ = false;  // In this term.
   RevocationList revocations_;
   EdgeDiscarder edge_discarder_;
+  EdgeRouter edge_router_{context_, revocations_.get_set()};
   FlowControl flow_control_;
   DeltaService deltas_;
   std::map<SessionId, CoordinatedSession> sessions_;

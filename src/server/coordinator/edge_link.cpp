@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "server/node/peer_relay.h"
 
 namespace epochfs::server {
 namespace {
@@ -24,6 +25,11 @@ void EdgeLink::send_request(std::vector<proto::Message> messages, ReplyHandler o
   send_messages();
   record_progress();
   progress_timer_.start_periodic(kProgressCheckInterval, [this] {
+    // Connecting takes longer to fail than is_unreachable waits.
+    if (router_ != nullptr && !relay_id_ &&
+        (connection_ == nullptr || connection_->get_received_bytes() == 0)) {
+      router_->report_failure(address_, std::nullopt);
+    }
     if (is_awaiting_turn() || (connection_ != nullptr && connection_->get_received_bytes() >=
                                                              progress_bytes_ + kMinProgressBytes)) {
       record_progress();
@@ -34,8 +40,12 @@ void EdgeLink::send_request(std::vector<proto::Message> messages, ReplyHandler o
 }
 
 bool EdgeLink::is_unreachable() const {
-  return is_waiting() &&
-         runtime_.get_time() - progress_time_ >= (has_failed_ ? kFailureTimeout : kStallTimeout);
+  return is_waiting() && runtime_.get_time() - progress_time_ >=
+                             (has_failed_ && !find_relay() ? kFailureTimeout : kStallTimeout);
+}
+
+std::optional<ServerId> EdgeLink::find_relay() const {
+  return router_ != nullptr ? router_->find_relay(address_) : std::nullopt;
 }
 
 void EdgeLink::record_progress() {
@@ -44,15 +54,18 @@ void EdgeLink::record_progress() {
   has_failed_ = false;
 }
 
+void EdgeLink::open_connection() {
+  relay_id_ = find_relay();
+  connection_ = relay_id_ ? router_->connect_through_relay(address_, *relay_id_)
+                          : revocations_.connect(runtime_, make_edge_connect_options(address_));
+  connection_->set_handlers(
+      {.on_message = [this](proto::Message message) { handle_message(std::move(message)); },
+       .on_closed = [this](const Error&) { handle_failure(); }});
+}
+
 void EdgeLink::send_messages() {
   if (connection_ == nullptr) {
-    connection_ = revocations_.connect(runtime_, {.address = address_,
-                                                  .peer_role = proto::ROLE_EDGE,
-                                                  .is_bulk = true,
-                                                  .is_compressed = true});
-    connection_->set_handlers(
-        {.on_message = [this](proto::Message message) { handle_message(std::move(message)); },
-         .on_closed = [this](const Error&) { handle_failure(); }});
+    open_connection();
   }
   if (queue_ != nullptr && queue_->empty()) {
     queue_position_ = queue_->insert(queue_->end(), this);
@@ -81,7 +94,8 @@ void EdgeLink::leave_queue() {
 }
 
 void EdgeLink::handle_message(proto::Message message) {
-  if (!is_waiting() || is_awaiting_turn() || !message.has_edge_recover_reply()) {
+  if (!is_waiting() || is_awaiting_turn() || !message.has_edge_recover_reply() ||
+      revocations_.is_revoked(connection_->get_peer_credential().credential_id())) {
     handle_failure();
     return;
   }
@@ -106,6 +120,10 @@ void EdgeLink::handle_failure() {
   connection_.reset();
   progress_bytes_ = 0;
   has_failed_ = true;
+  if (router_ != nullptr && is_waiting()) {
+    router_->report_failure(address_, relay_id_);
+  }
+  relay_id_.reset();
   if (is_waiting()) {
     retry_timer_.start_once(backoff_.take_delay(), [this] { send_messages(); });
   }

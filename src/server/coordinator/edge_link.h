@@ -14,6 +14,7 @@
 #include "runtime/revocation_set.h"
 #include "runtime/runtime.h"
 #include "runtime/timer.h"
+#include "server/coordinator/edge_router.h"
 
 namespace epochfs::server {
 
@@ -26,12 +27,13 @@ class EdgeLink {
   // to the active sessions. Only the first of each queue has sent its request.
   using TransferQueues = std::map<std::string, std::list<EdgeLink*>>;
 
-  // `queues` is optional, and must outlive the link.
+  // `router` and `queues` are optional, and must outlive the link.
   EdgeLink(Runtime& runtime, const RevocationSet& revocations, std::string address,
-           TransferQueues* queues = nullptr)
+           EdgeRouter* router = nullptr, TransferQueues* queues = nullptr)
       : runtime_(runtime),
         revocations_(revocations),
         address_(std::move(address)),
+        router_(router),
         queue_(queues != nullptr ? &(*queues)[address_] : nullptr),
         retry_timer_(runtime) {}
   EdgeLink(const EdgeLink&) = delete;
@@ -42,13 +44,15 @@ class EdgeLink {
   // connections until the edge answers. `on_reply` may destroy this object. Requires !is_waiting().
   void send_request(std::vector<proto::Message> messages, ReplyHandler on_reply);
   [[nodiscard]] bool is_waiting() const { return on_reply_ != nullptr; }
-  // Whether the reply has made no progress for 2 s and a connection has failed meanwhile, or for 30
-  // s.
+  // Whether the reply has made no progress for 30 s. If a connection has failed meanwhile and no
+  // relay reaches the edge, 2 s suffice.
   [[nodiscard]] bool is_unreachable() const;
   // Of the edge that sent the latest reply. 0 before the first.
   [[nodiscard]] uint64_t get_credential_id() const { return credential_id_; }
 
  private:
+  [[nodiscard]] std::optional<ServerId> find_relay() const;
+  void open_connection();
   void send_messages();
   void handle_message(proto::Message message);
   void handle_failure();
@@ -59,6 +63,8 @@ class EdgeLink {
   Runtime& runtime_;
   const RevocationSet& revocations_;
   std::string address_;
+  EdgeRouter* router_;
+  std::optional<ServerId> relay_id_;  // Of `connection_`.
   std::list<EdgeLink*>* queue_;
   std::optional<std::list<EdgeLink*>::iterator> queue_position_;
   bool is_probing_ = false;  // The request that was sent asks for no epoch.

@@ -134,7 +134,7 @@ bool EdgeRecovery::is_blocked() const {
 std::unique_ptr<EdgeLink> EdgeRecovery::make_link(size_t edge_index) const {
   return std::make_unique<EdgeLink>(session_.leader.get_runtime(), session_.revocations,
                                     session_.record.edge_addresses(static_cast<int>(edge_index)),
-                                    &session_.flow_control.edge_transfers);
+                                    &session_.edge_router, &session_.flow_control.edge_transfers);
 }
 
 void EdgeRecovery::send_request(size_t edge_index) {

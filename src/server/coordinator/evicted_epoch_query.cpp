@@ -13,8 +13,8 @@ constexpr Duration kReachabilityCheckInterval = std::chrono::seconds(15);
 }  // namespace
 
 EvictedEpochQuery::EvictedEpochQuery(ShardContext& context, const RevocationSet& revocations,
-                                     const proto::SessionRecord& session, Sequence after_sequence,
-                                     Requester requester, Task on_finished)
+                                     EdgeRouter& router, const proto::SessionRecord& session,
+                                     Sequence after_sequence, Requester requester, Task on_finished)
     : requester_(std::move(requester)),
       on_finished_(std::move(on_finished)),
       exhausted_edges_(session, revocations),
@@ -23,7 +23,7 @@ EvictedEpochQuery::EvictedEpochQuery(ShardContext& context, const RevocationSet&
       session.state().session_id(), session.credential().credential_id(), after_sequence);
   for (const std::string& address : session.edge_addresses()) {
     const size_t edge_index = links_.size();
-    EdgeLink& link = links_.emplace_back(context.get_runtime(), revocations, address);
+    EdgeLink& link = links_.emplace_back(context.get_runtime(), revocations, address, &router);
     link.send_request({request}, [this, edge_index, &link,
                                   key = session.epoch_key()](proto::EdgeRecoverReply reply) {
       decrypt_epochs(key, reply);

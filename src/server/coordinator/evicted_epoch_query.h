@@ -14,7 +14,7 @@ namespace epochfs::server {
 class EvictedEpochQuery {
  public:
   // `on_finished` may destroy this object.
-  EvictedEpochQuery(ShardContext& context, const RevocationSet& revocations,
+  EvictedEpochQuery(ShardContext& context, const RevocationSet& revocations, EdgeRouter& router,
                     const proto::SessionRecord& session, Sequence after_sequence,
                     Requester requester, Task on_finished);
 

@@ -12,6 +12,7 @@
 namespace epochfs::server {
 
 class DeltaService;
+class EdgeRouter;
 struct FlowControl;
 
 // What the components of one session share.
@@ -20,6 +21,7 @@ struct SessionContext {
   Participant& home_participant;
   FlowControl& flow_control;
   DeltaService& deltas;
+  EdgeRouter& edge_router;
   const RevocationSet& revocations;
   proto::SessionRecord record;
 

@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "model/cluster_map.h"
 #include "model/map_history.h"
+#include "model/restore_plan.h"
 
 namespace epochfs::server {
 namespace {
@@ -41,7 +42,11 @@ void ServerHost::visit_replicas(absl::FunctionRef<void(ShardId, ShardNode&)> vis
 // A restart must find the addresses of every replica's peers, so the map is stored before its use.
 void ServerHost::adopt_map(proto::ClusterMap map, std::optional<ServerId> peer_id) {
   const std::scoped_lock lock(mutex_);
-  if (map.version() <= options_.cluster_map.version() || have_diverged(map, options_.cluster_map)) {
+  // An emptied server may have taken its map from one that a restore has missed.
+  const bool is_diverged = have_diverged(map, options_.cluster_map);
+  if (is_diverged
+          ? !replaces_cluster(map, get_cluster_id(options_.cluster_map)) || !erase_empty_replicas()
+          : map.version() <= options_.cluster_map.version()) {
     return;
   }
   // An empty server can join any history, and a single peer may have an abandoned one.
@@ -80,6 +85,33 @@ bool ServerHost::confirm_history(const proto::ClusterMap& map, ServerId peer_id)
   };
   return std::ranges::count_if(list_host_ids(placement), has_history) >
          placement.server_ids_size() / 2;
+}
+
+bool ServerHost::erase_empty_replicas() {
+  for (const bool is_erasing : {false, true}) {
+    for (auto& element : slots_) {
+      Slot& slot = element.second;
+      const bool has_replica = slot.replica != nullptr;
+      bool is_empty = false;
+      platform_.run_on_shard(element.first, [&](Runtime&) {
+        is_empty = has_replica ? slot.replica->is_empty() : !platform_.has_storage(element.first);
+        if (is_empty && is_erasing) {
+          slot = {};
+        }
+      });
+      if (!is_empty) {
+        update_nodes_until_success();
+        return false;
+      }
+      if (is_erasing && has_replica && !platform_.erase_storage(element.first)) {
+        return false;
+      }
+    }
+  }
+  PROBE("server.replaced_history_left");
+  spdlog::warn("server_id={} holds no data of its replaced cluster, and joins the restored one",
+               options_.server_id);
+  return true;
 }
 
 // If no server could store the map, no leader may be left to repeat it.

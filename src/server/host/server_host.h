@@ -62,6 +62,8 @@ class ServerHost {
   // Records the offer. Returns whether a majority of the root shard's servers would then have the
   // history of `map`.
   bool confirm_history(const proto::ClusterMap& map, ServerId peer_id);
+  // Erases the replicas if all are empty. Returns whether the server has none left.
+  bool erase_empty_replicas();
   void schedule_map_retry(proto::ClusterMap map);
   void update_nodes_until_success();
   // Continues after an error, and returns the first.

@@ -6,6 +6,7 @@
 
 #include "model/cluster_map.h"
 #include "model/map_history.h"
+#include "model/restore_plan.h"
 #include "proto/message.pb.h"
 
 namespace epochfs::server {
@@ -55,6 +56,10 @@ bool exchange_cluster_map(const ShardNodeOptions& options, const proto::Message&
           "If the other server is from before a restore, stop that one. Otherwise start this one "
           "with the original cluster file and an empty data directory",
           map.bootstrap_server_count(), map.bootstrap_shard_count(), conflict);
+      if (is_valid_cluster_map(map) && have_same_bootstrap(map, options.file_map) &&
+          replaces_cluster(map, get_cluster_id(options.cluster_map))) {
+        options.on_newer_map(map, /*peer_id=*/std::nullopt);
+      }
       return true;
     }
     offer_cluster_map(options, map);

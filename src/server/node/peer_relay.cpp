@@ -41,4 +41,23 @@ std::unique_ptr<Connection> open_peer_relay(Runtime& runtime, const ShardNodeOpt
   return connection;
 }
 
+std::unique_ptr<Connection> open_edge_relay(Runtime& runtime, const std::string& address,
+                                            InboundConnection& inbound) {
+  std::unique_ptr<Connection> connection = runtime.connect(make_edge_connect_options(address));
+  connection->set_handlers({.on_message =
+                                [&inbound, &edge = *connection](proto::Message message) {
+                                  proto::Message sender;
+                                  *sender.mutable_relayed_credential() = edge.get_peer_credential();
+                                  inbound.connection->send_message(std::move(sender));
+                                  inbound.connection->send_message(std::move(message));
+                                },
+                            .on_closed = [close = inbound.close](const Error&) { close(); }});
+  return connection;
+}
+
+ConnectOptions make_edge_connect_options(const std::string& address) {
+  return {
+      .address = address, .peer_role = proto::ROLE_EDGE, .is_bulk = true, .is_compressed = true};
+}
+
 }  // namespace epochfs::server

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 
 #include "runtime/runtime.h"
 #include "server/requester.h"
@@ -15,5 +16,12 @@ namespace epochfs::server {
                                                           const ShardNodeOptions& options,
                                                           ServerId leader_id,
                                                           InboundConnection& inbound);
+
+// The same for the shard's leader, which cannot reach the edge at `address`.
+[[nodiscard]] std::unique_ptr<Connection> open_edge_relay(Runtime& runtime,
+                                                          const std::string& address,
+                                                          InboundConnection& inbound);
+
+[[nodiscard]] ConnectOptions make_edge_connect_options(const std::string& address);
 
 }  // namespace epochfs::server

@@ -162,6 +162,9 @@ class RoutingShardNode final : public ShardNode {
   }
 
   [[nodiscard]] bool is_removed() const override { return replica_->is_removed(); }
+  [[nodiscard]] bool is_empty() const override {
+    return replica_->find_last_index(UINT64_MAX) == 0 && !options_.replica.has_retired_files;
+  }
   Result<void> declare_servers_lost(const std::vector<ServerId>& server_ids) override {
     return replica_->declare_servers_lost(server_ids);
   }
@@ -204,7 +207,7 @@ class RoutingShardNode final : public ShardNode {
     std::optional<ServerId> replica_server_id;  // From its ReplicaHello.
     DiskState disk;
     proto::ReplicaHello hello;
-    std::unique_ptr<Connection> relay;  // To the leader, which the sender cannot reach.
+    std::unique_ptr<Connection> relay;  // To the leader or edge that the sender cannot reach.
   };
 
   void start_term(uint64_t term) {
@@ -327,6 +330,10 @@ class RoutingShardNode final : public ShardNode {
         cluster_filter_.refuse_message(message, *inbound->connection, requester)) {
       return;
     }
+    if (!message.relay_request().edge_address().empty()) {
+      start_edge_relay(*inbound, message.relay_request().edge_address(), requester);
+      return;
+    }
     if (is_relayed(*inbound, message)) {
       if (!message.has_relay_request()) {
         inbound->relay->send_message(std::move(message));
@@ -408,6 +415,16 @@ class RoutingShardNode final : public ShardNode {
                                   *message.mutable_pack_reply() = *std::move(reply);
                                   requester.send_reply(std::move(message));
                                 });
+  }
+
+  // An edge finds a log by the connection's cluster id. The leader has its own connections.
+  void start_edge_relay(Inbound& inbound, const std::string& address, const Requester& requester) {
+    if (inbound.get_credential().role() == proto::ROLE_SERVER &&
+        has_cluster_id(options_.cluster_map) && term_ == nullptr) {
+      inbound.relay = open_edge_relay(runtime_, address, inbound);
+    } else {
+      requester.close_connection();
+    }
   }
 
   // Starts the relay if `message` asks for one.
