@@ -42,8 +42,11 @@ the inode's lock. If they exist, `notify_change` requests them again under that 
 The first version held the fills until `pass_inode_lock` returned. It deadlocked in 6 of 1,500 resize seeds. Now a fill waits only until the thread
 sleeps and its requests have arrived.
 
-A truncation can miss these steps: one of io_uring or a 32-bit program, or one that waits for space or for the lease on an ancestor. The second failed attempt covers it,
-so it gives `EIO` if it blocks the invalidation after the lapse of the lease. No page stays.
+The kernel stack identifies a truncation of io_uring or a 32-bit program. An extension can still miss these steps if its mount runs out of space just after
+the GETXATTR. In a cut it then takes the space of its last page from the overdraft credit, without a request ([bug 3026](bug-3026-cut-discards-overdraft-store-to-private-mapping.md)).
+
+Any other truncation that misses them gives `EIO` if it blocks the invalidation after the lapse of the lease, as in the second failed attempt. No page stays.
+That needs a credit that is used up.
 
 ## Cost
 
@@ -54,3 +57,4 @@ blocks are in memory. A truncation of any other file with an `O_RDWR` descriptor
 
 `tests/reproducers/faults/waiting_rename_keeps_stale_mapping.py --sync-always --truncate` and `WaitingTruncation.KeepsNoStalePageAfterTheExpiry` were
 expected failures. `SucceedsAfterAnOutageOfAllServers` still passes, and `KeepsNoStalePageIfItsCallIsUnknown` covers the error.
+`StoreOverdraft.CreditCoversTheLastPageOfAnExtendingTruncationInACut` covers the credit.

@@ -35,7 +35,7 @@ The kernel model no longer excuses this loss.
 
 A shard can exceed its allowance by 4 MiB, plus up to 4 MiB for each session and leader. It records the amount, which
 `fsck` accepts. `SpaceRequest`, `SpaceReply` and `ShardSpaceRecord` have one more field each, and need format version 3.
-Such a write-back needs the servers, so a cut that outlasts the lease discards its unsaved store with an error.
+In a cut, such a write-back uses the credit without a request; see [bug 3026](bug-3026-cut-discards-overdraft-store-to-private-mapping.md).
 
 ## Failed attempts
 

@@ -22,4 +22,4 @@ The update of a size has the same deadline as that of an owner. The request cont
 
 ## Cost
 
-During such an outage each append waits for most of a lease period, and the watcher's kernel has the old size, as in bug 52.
+During such an outage each append waits for most of a lease period. The watcher's `sendfile` then waits; see [bug 3041](bug-3041-ancestor-outage-makes-sendfile-miss-append.md).

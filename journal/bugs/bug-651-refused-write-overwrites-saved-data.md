@@ -1,6 +1,6 @@
 # Bug 651: a write that fails with ENOSPC overwrites saved data
 
-Status: fixed. For a write with an unknown range, that holds while the overdraft lasts; the rest is a [limit](#the-limit).
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -28,14 +28,13 @@ it from the overdraft up to the last page that was written back since its admiss
 which includes the stores. The drop omits a partial last page, as bug 655 requires, so that page counts as dirty if a fill may
 have made it valid. Without any such page the call fails, and uses no overdraft.
 
-## The limit
+## Beyond the overdraft
 
 One write with an unknown range continues past a part of 1 MiB on a full file system only if a mapping stores to the last page of that part during
-the call. If that happens part after part until the overdraft is exhausted, the next part fails, and each of its pages that gets a store is still applied.
-`DISABLED_AnAsynchronousWriteBeyondTheOverdraftChangesOnlyItsCount` in the kernel model shows it: the call returns 8 MiB, and 4,095 further bytes change.
-A write that fails for another reason than space is bug 25.
+the call. If that happens part after part until the overdraft is exhausted, the WRITE of the last covered part waits for space, and asks again each second.
+Until 0.4.1 the next part failed instead, and 4,095 bytes beyond the count changed. A write that fails for another reason than space is bug 25.
 
-No daemon can both admit such a write without space and keep its count exact. In fs/fuse/file.c of Linux 6.12:
+No daemon can both end such a write and keep its count exact. In fs/fuse/file.c of Linux 6.12:
 
 1. The only request between `fuse_cache_write_iter` and the first copy comes from `file_remove_privs`, and has no range.
 2. `fuse_fill_write_pages` marks each full page as valid and unlocks it before the WRITE. A mapping then stores to it without a request.
@@ -45,7 +44,7 @@ No daemon can both admit such a write without space and keep its count exact. In
 5. The write-back carries the whole page. A byte that equals the refused data may also be a store of that value. Keeping it can apply the write, and restoring
    it can undo a store.
 
-The one way out is to refuse the call in step 1 unless every hole of the file is reserved. The daemon does that once the overdraft is exhausted. As the general
+The alternative to the wait is to refuse the call in step 1 unless every hole of the file is reserved. The daemon does that once the overdraft is exhausted. As the general
 rule, it would give `ENOSPC` for each asynchronous overwrite in a disk image whose holes exceed the free space, with no mapping at all.
 
 ## Failed attempts
@@ -66,8 +65,10 @@ of a block. It raised the median overwrite of 4 KiB in a sparse file from 108 to
 with `--after-hole`, `--write` and `--writev` too, and so does `refused_write_in_partial_block_overwrites_data.py`.
 `tests/kernel_model/full_file_system_test.cpp` covers the tail of a block, a spliced write, and the second part of an
 asynchronous one. Its tests named `*ChangesOnlyItsCount` store during a write with an unknown range.
+`AnAsynchronousWriteBeyondTheOverdraftChangesOnlyItsCount` frees space after 2 minutes, and recalls the file meanwhile.
 
 ## Cost
 
 A write across the end of the file makes one more attempt, and returns a short count even if no page is dirty. Each cached
 write to a file that may have holes reads `/proc`. A refused write with an unknown range asks for space once more.
+A write that waits beyond the overdraft holds the lock of its inode until more than the overdraft is freed, or until it is killed.

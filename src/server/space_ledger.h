@@ -24,6 +24,8 @@ class SpaceLedger {
 
   // The total granted to the session minus the total of its applied charges.
   [[nodiscard]] virtual Space get_unused_grant(SessionId session_id) const = 0;
+  // By how much the session's charges may exceed that; see proto::OverdraftState.
+  [[nodiscard]] virtual Space get_overdraft_credit(SessionId session_id) const = 0;
   virtual void consume_grant(SessionId session_id, const Space& charge) = 0;
   // Records that objects, entries and blocks that cost `added` replaced ones that cost `removed`.
   virtual void update_usage(const Space& added, const Space& removed) = 0;

@@ -62,6 +62,52 @@ TEST(StoreOverdraft, CreditOutlastsOtherSessionsStoresAndALeaderChange) {
               FailsWith(std::errc::no_space_on_device));
 }
 
+// The edges save the write-backs, and the shard's next leader applies them without a request.
+TEST(StoreOverdraft, CreditCoversWriteBacksThroughoutACut) {
+  constexpr uint64_t kBlockCount = kStoreOverdraftBytes / 2 / kBlockBytes;
+  SimulatedCluster cluster({.shard_count = 1, .capacity_bytes = 60 * kKiB});
+  TestClient& client = add_writer(cluster, "/d");
+  const InodeId inode_id = client.create_file("/d/file").value();
+  ASSERT_OK(client.set_attributes("/d/file", {.size_bytes = kBlockCount * kBlockBytes}));
+  ASSERT_OK(client.run_attempt(
+      [&](Operation& operation) { return operation.reserve_pages(inode_id, 0, 0); }));
+  cluster.run_for(1s);
+  cluster.cut_site(0);
+  for (uint64_t index = 1; index <= kBlockCount; ++index) {
+    ASSERT_OK(client.run_attempt([&](Operation& operation) {
+      return operation.write_data(inode_id, (index * kBlockBytes) - 1, "x",
+                                  {.is_write_back = true});
+    }));
+  }
+  EXPECT_EQ(client.get_client().get_overdraft_state(inode_id), proto::OVERDRAFT_EXHAUSTED);
+  ASSERT_OK(client.run_attempt([](Operation& operation) { return operation.save_mutations(); }));
+  cluster.wait_for_leader(kRootShardId).crash_host();
+  cluster.run_for(120s);
+  cluster.restart_all_servers();
+  cluster.heal_all_cuts();
+  TestClient& reader = cluster.add_client();
+  EXPECT_EQ(std::ranges::count(reader.read_file("/d/file").value(), 'x'), kBlockCount);
+  EXPECT_THAT(reader.check_file_system().value().defects, testing::IsEmpty());
+}
+
+// The kernel writes back no page of the file while this call waits.
+TEST(StoreOverdraft, CreditCoversTheLastPageOfAnExtendingTruncationInACut) {
+  SimulatedCluster cluster({.shard_count = 1, .capacity_bytes = 60 * kKiB});
+  TestClient& client = add_writer(cluster, "/d");
+  const InodeId inode_id = client.create_file("/d/file", "x").value();
+  ASSERT_OK(client.run_attempt(
+      [&](Operation& operation) { return operation.reserve_pages(inode_id, 0, 1); }));
+  cluster.run_for(1s);
+  cluster.cut_site(0);
+  ASSERT_OK(client.run_attempt([&](Operation& operation) {
+    return operation.set_attributes(inode_id, {.size_bytes = kMiB}).map([](const auto&) {});
+  }));
+  ASSERT_OK(client.run_attempt([](Operation& operation) { return operation.save_mutations(); }));
+  cluster.run_for(120s);
+  cluster.heal_all_cuts();
+  EXPECT_EQ(cluster.add_client().read_file("/d/file").value().size(), kMiB);
+}
+
 // The object and its entry are on different shards. The parameter varies the final remainder.
 class TwoShardCreation : public testing::TestWithParam<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(FreedBytes, TwoShardCreation, testing::Values(130, 176, 177, 180, 400));

@@ -24,6 +24,9 @@ constexpr uint64_t kHeldBlockCount = kCapacityBlockCount - 4;
 // The parameter is the kernel version.
 class FullFileSystem : public testing::TestWithParam<int> {
  protected:
+  explicit FullFileSystem(uint64_t capacity_bytes = kCapacityBlockCount * kBlockBytes)
+      : capacity_bytes_(capacity_bytes) {}
+
   void TearDown() override {
     run_thread([&] {
       std::ranges::for_each(files_, unmap_file);
@@ -182,7 +185,7 @@ class FullFileSystem : public testing::TestWithParam<int> {
 
   // An asynchronous write has `part_count` requests, and a store follows the copy of each last
   // page. Exactly the returned count must have the data of the write.
-  void check_store_to_each_part(uint64_t part_count) {
+  void check_store_to_each_part(uint64_t part_count, const Task& during_write = [] {}) {
     const File& file = add_sparse_file(part_count * kMiB);
     for (uint64_t end_offset = kMiB; end_offset <= part_count * kMiB; end_offset += kMiB) {
       ASSERT_OK(remote_.write_file(get_path(0), end_offset - 1, "o"));
@@ -195,24 +198,28 @@ class FullFileSystem : public testing::TestWithParam<int> {
       std::ignore = write_file(file, 0, std::string(part_count * kMiB, 'w'), written_bytes);
       has_returned = true;
     });
-    run_thread([&] {
-      for (uint64_t offset = kMiB - 1; !has_returned; offset += kMiB) {
+    start_thread([&] {
+      // With free space, the call can return before the stores to its last parts.
+      for (uint64_t offset = kMiB - 1; !has_returned || offset < written_bytes; offset += kMiB) {
         machine_.scheduler.wait_until("copy", [&] {
           return has_returned || file.get_inode().pages.contains(offset / kPageBytes);
         });
-        ASSERT_TRUE(has_returned || store_byte(file, offset));
+        ASSERT_TRUE((has_returned && offset >= written_bytes) || store_byte(file, offset));
       }
       ASSERT_OK(sync_file(file));
     });
+    during_write();
+    run_thread();
     EXPECT_GE(written_bytes, 3 * kMiB);
     EXPECT_EQ(std::ranges::count(remote_.read_file(get_path(0)).value(), 'w'),
               written_bytes - (written_bytes / kMiB));
   }
 
+  uint64_t capacity_bytes_;
   SimulatedCluster cluster_{{.server_count = 1,
                              .shard_count = 1,
                              .edge_count = 0,
-                             .capacity_bytes = kCapacityBlockCount * kBlockBytes,
+                             .capacity_bytes = capacity_bytes_,
                              .wan_link = {.latency = 100us}}};
   TestClient& remote_ = add_writer(cluster_, "/d");
   History history_;
@@ -308,9 +315,26 @@ TEST_P(FullFileSystem, AnAsynchronousWriteOfThreePartsBesideStoresChangesOnlyIts
   check_store_to_each_part(3);
 }
 
-// Shows the limit that remains of bug 651, and therefore fails.
-TEST_P(FullFileSystem, DISABLED_AnAsynchronousWriteBeyondTheOverdraftChangesOnlyItsCount) {
-  check_store_to_each_part(12);
+// The deletion of "/d/spare" frees more than the overdraft.
+class FullFileSystemWithSpareFile : public FullFileSystem {
+ protected:
+  static constexpr uint64_t kSpareBytes = 16 * kMiB;
+
+  FullFileSystemWithSpareFile() : FullFileSystem(kSpareBytes + (4 * kMiB)) {}
+};
+INSTANTIATE_TEST_SUITE_P(KernelVersion, FullFileSystemWithSpareFile,
+                         testing::Values(kOldestVersion, kPruneVersion));
+
+// The write waits for space. Meanwhile a recall of its file must neither wait nor end the session.
+TEST_P(FullFileSystemWithSpareFile, AnAsynchronousWriteBeyondTheOverdraftChangesOnlyItsCount) {
+  ASSERT_OK(remote_.create_file("/d/spare", std::string(kSpareBytes, 's')));
+  check_store_to_each_part(12, [&] {
+    cluster_.run_for(60s);
+    EXPECT_LT(std::ranges::count(remote_.read_file(get_path(0)).value(), 'w'), 8 * kMiB);
+    cluster_.run_for(60s);
+    EXPECT_GT(get_probe_counter("fuse.exposed_write_waits_for_space"), 0);
+    ASSERT_OK(remote_.set_attributes("/d/spare", {.size_bytes = 0}));
+  });
 }
 
 TEST_P(FullFileSystem, AnAsynchronousWriteWithoutStoresUsesNoOverdraft) {

@@ -11,8 +11,11 @@
 
 #include "client/client_fixture.h"
 #include "kernel_model/linux/dentry_cache.h"
+#include "kernel_model/linux/file_calls.h"
+#include "kernel_model/linux/page_cache.h"
 #include "kernel_model/linux/path_calls.h"
 #include "kernel_model/simulated_mount.h"
+#include "proto/message.pb.h"
 
 namespace epochfs::kernel_model {
 namespace {
@@ -103,6 +106,30 @@ class WatchingMounts : public testing::Test {
 
 TEST_F(WatchingMounts, ConsecutiveMovesReachTheOtherKernelBeforeTheyReturn) {
   EXPECT_THAT(move_watched_directories(5s), testing::Each(testing::EndsWith("/new/build")));
+}
+
+// sendfile stops at the kernel's size without a request.
+TEST_F(WatchingMounts, AnAppendWhoseSizeIsUnreadableLeavesNoFalseEndOfFile) {
+  ASSERT_OK(remote_.create_file("/d/log", "a"));
+  File file;
+  run_thread(first_, [&] { file = open_file(first_, "d/log", O_RDONLY).value(); });
+  // The read of the size then waits for the writer, as it would for the shard of an ancestor.
+  cluster_.get_network().set_message_filter([](const auto&, const auto&, proto::Message& message) {
+    for (const InodeId inode_id : message.shard_request().acquire().committed_status_ids()) {
+      *message.mutable_shard_request()->mutable_acquire()->add_required() =
+          make_lease(make_attribute_range(inode_id), proto::LEASE_MODE_SHARED);
+    }
+    return true;
+  });
+  run_thread(second_, [&] {
+    ASSERT_OK(write_file(open_file(second_, "d/log", O_WRONLY | O_APPEND).value(), 0, "b"));
+  });
+  EXPECT_GT(file.get_inode().get_size_bytes(), 2);
+  run_thread(first_, [&] {
+    EXPECT_EQ(read_page(file.handle, 0).value()->data.substr(0, 2), "ab");
+    EXPECT_EQ(file.get_inode().get_size_bytes(), 2);
+    file = {};
+  });
 }
 
 TEST_F(WatchingMounts, AMoveReachesAKernelThatRenamesWithinAnotherDirectory) {

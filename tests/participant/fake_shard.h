@@ -29,6 +29,7 @@ class FakeLedger final : public SpaceLedger {
  public:
   void handle_space_request(SessionId, const proto::SpaceRequest&, PeerResponder) override {}
   [[nodiscard]] Space get_unused_grant(SessionId) const override { return unused_grant; }
+  [[nodiscard]] Space get_overdraft_credit(SessionId) const override { return {}; }
   void consume_grant(SessionId, const Space& charge) override { consumed += charge; }
   void update_usage(const Space& added, const Space& removed) override;
   void add_writer(SessionId) override {}

@@ -1,5 +1,6 @@
 #include "client/lease/space_grants.h"
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
@@ -11,6 +12,8 @@ namespace {
 
 constexpr Space kMinWindow{kMiB, 256};
 constexpr Space kMaxWindow{512 * kMiB, 262144};
+// Covers the stores to the unreserved pages that a mount caches at one time.
+constexpr uint64_t kMinCreditBytes = kStoreOverdraftBytes / 4 * 3;
 
 }  // namespace
 
@@ -31,7 +34,12 @@ Space SpaceGrants::get_total_unused_grant() const {
 
 proto::OverdraftState SpaceGrants::get_overdraft_state(ShardId shard_id) const {
   const auto grant = grants_.find(shard_id);
-  return grant == grants_.end() ? proto::OVERDRAFT_EXHAUSTED : grant->second.overdraft_state;
+  if (grant == grants_.end() ||
+      (grant->second.drawn_total_bytes != 0 &&
+       grant->second.drawn_total_bytes + kMinCreditBytes > grant->second.credit_total_bytes)) {
+    return proto::OVERDRAFT_EXHAUSTED;
+  }
+  return grant->second.overdraft_state;
 }
 
 bool SpaceGrants::has_held_space(ShardId shard_id) const {
@@ -65,6 +73,19 @@ void SpaceGrants::request_top_up(ShardId shard_id) {
   if (grant.may_top_up && grant.request_count == 0 && !(unused + unused).covers(grant.window)) {
     request_space({.shard_id = shard_id}, {});
   }
+}
+
+bool SpaceGrants::draw_credit(const ShardCost& cost) {
+  Grant& grant = grants_[cost.shard_id];
+  const Space total =
+      get_maximum(grant.granted_total, grant.charged_total + grant.held + cost.space);
+  if (!Space{grant.credit_total_bytes, grant.granted_total.inodes}.covers(total)) {
+    return false;
+  }
+  PROBE("client.overdraft_credit_drawn");
+  grant.granted_total = total;
+  grant.drawn_total_bytes = total.bytes;
+  return true;
 }
 
 SharedOutcome SpaceGrants::request_space(const ShardCost& cost,
@@ -111,6 +132,12 @@ SharedOutcome SpaceGrants::request_space(const ShardCost& cost,
         updated.may_top_up = total != updated.granted_total || total.covers(desired_total);
         updated.granted_total = total;
         updated.overdraft_state = reply->space().overdraft_state();
+        if (updated.overdraft_state == proto::OVERDRAFT_AVAILABLE ||
+            updated.overdraft_state == proto::OVERDRAFT_LOW) {
+          updated.credit_total_bytes =
+              std::max(updated.credit_total_bytes,
+                       reply->space().granted_total().bytes() + kStoreOverdraftBytes);
+        }
         if (!total.covers(desired_total)) {
           const Space half{updated.window.bytes / 2, updated.window.inodes / 2};
           updated.window = get_minimum(

@@ -32,7 +32,8 @@ class SpaceGrants {
 
   [[nodiscard]] Space get_unused_grant(ShardId shard_id) const;
   [[nodiscard]] Space get_total_unused_grant() const;
-  // From the shard's last reply. Before the first one it is OVERDRAFT_EXHAUSTED.
+  // From the shard's last reply. It is OVERDRAFT_EXHAUSTED before the first one, and while
+  // draw_credit has left too little for further unreserved pages.
   [[nodiscard]] proto::OverdraftState get_overdraft_state(ShardId shard_id) const;
   // Whether reserved pages hold a part of the grant.
   [[nodiscard]] bool has_held_space(ShardId shard_id) const;
@@ -42,6 +43,9 @@ class SpaceGrants {
   // unused grant must cover an increase.
   void set_held_bytes(Inode& inode, uint64_t held_bytes);
 
+  // Enlarges the unused grant to `cost` without a request, if the session's overdraft credit covers
+  // that. The shard grants the difference when it applies the charge.
+  [[nodiscard]] bool draw_credit(const ShardCost& cost);
   // Asks for an unused grant of at least `cost`. The outcome is ENOSPC if the shard refuses.
   SharedOutcome request_space(const ShardCost& cost, const SpaceRequestOptions& options);
   // Starts to obtain `cost` for an operation that is still waiting for leases.
@@ -63,6 +67,8 @@ class SpaceGrants {
     // False while space is scarce, so that the session holds no more than it needs.
     bool may_top_up = false;
     proto::OverdraftState overdraft_state = proto::OVERDRAFT_EXHAUSTED;
+    uint64_t credit_total_bytes = 0;  // The shard accepts charges up to this total.
+    uint64_t drawn_total_bytes = 0;   // `granted_total` after the last draw_credit.
     int request_count = 0;
   };
 

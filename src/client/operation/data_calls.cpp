@@ -222,7 +222,9 @@ Result<void> OperationAttempt::adjust_page_reservation(Inode& inode, uint64_t si
   }
   SpacePlan plan(session_->blocks, inode);
   plan.add_pages(file_bytes / kBlockBytes, size_bytes);
-  const ShardCost need = plan.get_needed_space();
+  ShardCost need = plan.get_needed_space();
+  // A truncation blocks the write-back, which must precede the end of the session.
+  need.may_overdraw = is_truncation && session_->lease.is_renewal_overdue();
   if (Result<void> result = wait_for_space({&need, 1}, /*may_block_page_release=*/is_truncation);
       !result) {
     // The overdraft covers a store to that page.
@@ -286,6 +288,8 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   const uint64_t last_block_index = (end_offset - 1) / kBlockBytes;
   const bool is_head_kept = offset % kBlockBytes != 0;
   const bool is_tail_kept = end_offset % kBlockBytes != 0 && end_offset < file_bytes;
+  // In a cut, a download or a query would complete only after the end of the session.
+  const bool avoids_requests = options.is_write_back && session_->lease.is_renewal_overdue();
   absl::InlinedVector<BlockRun, 2> unloaded_runs;
   if ((is_head_kept || is_tail_kept) && session_->rights.may_read(inode->access)) {
     absl::InlinedVector<BlockRun, 2> runs;
@@ -295,8 +299,7 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
     if (is_tail_kept && (runs.empty() || last_block_index != first_block_index)) {
       runs.push_back({last_block_index, last_block_index + 1});
     }
-    // In a cut, a download would complete only after the end of the session.
-    if (options.is_write_back && session_->lease.is_renewal_overdue()) {
+    if (avoids_requests) {
       const absl::InlinedVector<BlockRun, 2> partial_runs = runs;
       runs.clear();
       for (const BlockRun& run : partial_runs) {
@@ -314,8 +317,8 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
                 .covers(plan.get_charge().space);
   };
   const StoredLengthQuery* lengths = nullptr;
-  if (inode->status.reserved_bytes() != 0 || state_.has_space_refusal() ||
-      (options.is_write_back && exceeds_grant())) {
+  if (!avoids_requests && (inode->status.reserved_bytes() != 0 || state_.has_space_refusal() ||
+                           (options.is_write_back && exceeds_grant()))) {
     ASSIGN_OR_RETURN(lengths,
                      wait_for_stored_lengths(*inode, {first_block_index, last_block_index + 1},
                                              /*must_be_exact=*/state_.has_space_refusal()));

@@ -292,6 +292,11 @@ Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs,
   if (missing == costs.end()) {
     return {};
   }
+  // In a cut, the reply to a request would arrive only after the end of the session.
+  if (costs.size() == 1 && missing->may_overdraw && session_->lease.is_renewal_overdue() &&
+      session_->grants.draw_credit(*missing)) {
+    return {};
+  }
   depends_on_other_clients_ = lacks_space_ = true;
   const SharedOutcome& previous = state_.space_request;
   if (previous && !previous->is_finished()) {

@@ -79,6 +79,9 @@ class WatchUpdater : CoherenceContext {
 
   // watched_sizes.cpp
   void update_size(InodeId inode_id, const Task& on_done);
+  void raise_unknown_size(InodeId inode_id, const Task& on_done);
+  void raise_watched_size(KernelInode& inode, InodeId inode_id, uint64_t size_bytes,
+                          const Task& on_done);
   void apply_committed_size(InodeId inode_id, uint64_t read_sequence, const Task& on_done,
                             const proto::Status* status);
 

@@ -8,6 +8,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -22,6 +23,8 @@
 
 namespace epochfs::fuse {
 namespace {
+
+constexpr Duration kSpaceRetryInterval = std::chrono::seconds(1);
 
 bool lacks_space(const Result<void>& result) {
   return !result && result.error().code == std::errc::no_space_on_device;
@@ -201,7 +204,16 @@ bool WriteCoherence::retry_refused_write(Request& write, const ByteRange& range)
       pages_.drop_unlocked_pages(write);
       return true;
     }
-    end_offset = find_exposed_end_offset(write, range);
+    const uint64_t exposed_end_offset = find_exposed_end_offset(write, range);
+    // After a full count, the kernel would copy a further part that no overdraft covers.
+    if (exposed_end_offset == write.range.end && exposed_end_offset < end_offset &&
+        client_->get_overdraft_state(write.file_id) == proto::OVERDRAFT_EXHAUSTED) {
+      PROBE("fuse.exposed_write_waits_for_space");
+      write.is_loading = false;
+      start_timer(kSpaceRetryInterval, requests_.make_resume_task(write));
+      return true;
+    }
+    end_offset = exposed_end_offset;
     write.may_overdraw = true;
   }
   if (end_offset <= range.begin) {

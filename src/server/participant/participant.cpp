@@ -139,7 +139,8 @@ class ShardParticipant final : public Participant {
         PartValidator::Writer{.session_id = session_id,
                               .rights = CredentialRights(credential),
                               .progress = progress,
-                              .unused_grant = ledger_.get_unused_grant(session_id),
+                              .unused_grant = ledger_.get_unused_grant(session_id) +
+                                              ledger_.get_overdraft_credit(session_id),
                               .has_sliced_format = has_sliced_format(context_.get_cluster_map())},
         shard_id_);
   }

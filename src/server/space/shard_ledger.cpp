@@ -102,7 +102,15 @@ Space ShardLedger::get_unused_grant(SessionId session_id) const {
   return accounts_.get_grant(session_id).get_unused_space();
 }
 
+Space ShardLedger::get_overdraft_credit(SessionId session_id) const {
+  const auto credit = overdraft_credits_.find(session_id);
+  return credit == overdraft_credits_.end() ? Space{} : credit->second;
+}
+
 void ShardLedger::consume_grant(SessionId session_id, const Space& charge) {
+  if (const Space excess = charge - get_unused_grant(session_id); excess != Space{}) {
+    grant_overdraft(session_id, excess);
+  }
   accounts_.update_grant(session_id, {}, charge);
   schedule_update();
 }
@@ -397,14 +405,18 @@ Space& ShardLedger::renew_overdraft_credit(SessionId session_id) {
   return credit;
 }
 
+void ShardLedger::grant_overdraft(SessionId session_id, const Space& space) {
+  PROBE("space.overdrawn_for_stores");
+  overdraft_credits_[session_id] = get_overdraft_credit(session_id) - space;
+  accounts_.set_overdraft_bytes(accounts_.get_overdraft_bytes() + space.bytes);
+  accounts_.update_grant(session_id, space, {});
+}
+
 void ShardLedger::refuse_or_overdraw(const Waiter& waiter) {
-  Space& credit = renew_overdraft_credit(waiter.session_id);
+  const Space& credit = renew_overdraft_credit(waiter.session_id);
   if (const Space required = get_required_space(waiter);
       waiter.may_overdraw && credit.covers(required)) {
-    PROBE("space.overdrawn_for_stores");
-    credit = credit - required;
-    accounts_.set_overdraft_bytes(accounts_.get_overdraft_bytes() + required.bytes);
-    accounts_.update_grant(waiter.session_id, required, {});
+    grant_overdraft(waiter.session_id, required);
   }
   answer_waiter(waiter);
 }

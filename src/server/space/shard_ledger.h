@@ -41,6 +41,7 @@ class ShardLedger final : public SpaceLedger {
                             PeerResponder responder) override;
   void add_writer(SessionId session_id) override { accounts_.add_writer(session_id); }
   [[nodiscard]] Space get_unused_grant(SessionId session_id) const override;
+  [[nodiscard]] Space get_overdraft_credit(SessionId session_id) const override;
   void consume_grant(SessionId session_id, const Space& charge) override;
   void update_usage(const Space& added, const Space& removed) override;
   void set_erasure_pending(bool is_pending) override;
@@ -88,6 +89,7 @@ class ShardLedger final : public SpaceLedger {
   void start_round(Reclaimed target);
   void handle_round_progress();
   Space& renew_overdraft_credit(SessionId session_id);
+  void grant_overdraft(SessionId session_id, const Space& space);
   void refuse_or_overdraw(const Waiter& waiter);
   void answer_waiter(const Waiter& waiter);
 
