@@ -38,7 +38,7 @@ Retention get_retention(const DataVersion& tag) {
 }  // namespace
 
 bool BlockCache::has_block(const Inode& inode, uint64_t block_index) const {
-  return find_block(inode, block_index) != index_.end() || is_hole(inode, block_index) ||
+  return is_block_loaded(inode, block_index) ||
          (disk_cache_ != nullptr &&
           disk_cache_->has_record({get_record_name(inode.inode_id, get_tag(inode)), block_index}));
 }

@@ -48,6 +48,10 @@ class BlockCache {
   BlockCache(disk_cache::DiskCache* disk_cache, CredentialRights rights, PrefetchCounters& counters)
       : disk_cache_(disk_cache), rights_(rights), counters_(counters) {}
 
+  // Whether the block is in memory or known to be a hole.
+  [[nodiscard]] bool is_block_loaded(const Inode& inode, uint64_t block_index) const {
+    return find_block(inode, block_index) != index_.end() || is_hole(inode, block_index);
+  }
   // Whether the block is in memory, on disk, or known to be a hole.
   [[nodiscard]] bool has_block(const Inode& inode, uint64_t block_index) const;
   [[nodiscard]] bool has_blocks(const Inode& inode, const BlockRun& run) const;
@@ -59,7 +63,7 @@ class BlockCache {
   // Whether the block is in memory or known to be a hole.
   [[nodiscard]] bool has_stored_length(const Inode& inode, uint64_t block_index) const {
     return evicted_lengths_.get_value({inode.inode_id, block_index}).has_value() ||
-           find_block(inode, block_index) != index_.end() || is_hole(inode, block_index);
+           is_block_loaded(inode, block_index);
   }
   // A lower bound on the length of the block on the server, after all accepted mutations.
   [[nodiscard]] uint64_t get_stored_length(const Inode& inode, uint64_t block_index) const;

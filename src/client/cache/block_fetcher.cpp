@@ -78,7 +78,7 @@ std::vector<SharedOutcome> BlockFetcher::fetch_blocks(Inode& inode, std::span<co
   for (const BlockRun& run : runs) {
     for (uint64_t index = run.begin; index < std::min(run.end, file_block_count); ++index) {
       if (!includes_cached &&
-          (blocks_.use_block(inode, index) || is_in_flight(inode.inode_id, index))) {
+          (blocks_.is_block_loaded(inode, index) || is_in_flight(inode.inode_id, index))) {
         continue;
       }
       if (!includes_cached && blocks_.has_block(inode, index)) {
