@@ -24,7 +24,7 @@ lock. If the dentry is still misplaced then, a call with `..` in a path, or with
 
 ## Cost
 
-Each call with a relative path inside that directory waits for the blocking call, and so possibly for a cut office. The script of [bug 392](bug-392-blocked-watcher-delays-renames.md) now ends its cut while `..` waits.
+Each call with a relative path inside that directory waits for the blocking call, and so possibly for a cut office. The script of [bug 392](bug-392-blocked-watcher-delays-renames.md) shows that wait.
 
 ## What remains
 

@@ -23,8 +23,6 @@ true answer.
 
 `tests/reproducers/programs/realpath_during_remote_rename_detaches_mounts.py`
 
-`test_a_use_of_the_old_name_during_a_rename_keeps_the_mounts` no longer expects `statvfs` to detach them.
-
 ## Cost
 
 Those calls can give `EINTR` until the `rename` has returned.

@@ -1,6 +1,6 @@
 # Bug 3052: exchange across expiry gives estale
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), in 0.4.0.
 
@@ -8,10 +8,18 @@ Found by an independent tester (a model), in 0.4.0.
 
 After an exchange that outlasts the session, `lstat` gives `ESTALE` without a race.
 
-## Partial fix
+## Cause
 
-The answer to a temporary name now marks the directory's parent as unknown, so later lookups get a fence or a placeholder. The script then passed in its one run, with 30 sessions. The update of a directory
-still does not wait for a local rename of it, so its path can be wrong for a moment.
+By the code, the new session updated both directories while the kernel still waited for the reply to the exchange. So the update moved a dentry to a temporary name after the kernel had put it in place.
+
+## Fix
+
+The answer to a temporary name marks the directory's parent as unknown, so later lookups get a fence or a placeholder. An update now also waits for the reply to a local rename
+of any directory on its path; see [bug 3401](bug-3401-parent-path-fails-during-own-rename.md). The script then passed 12 of 12 runs, six at a time, with 30 sessions each.
+
+## Cost
+
+If two mounts wait for each other's updates, the watcher answers early, as for a blocked lookup.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 3053: remote exchange gives estale
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), in 0.4.0.
 
@@ -8,11 +8,15 @@ Found by an independent tester (a model), in 0.4.0.
 
 An `open` that races with one remote exchange into a closed parent gives `ESTALE`.
 
-## Probable fix
+## Fix
 
 The restart for the directory that had moved out of reach found the other directory in its place, and could not move that dentry beside a
 local rename. That cause is only reasoned. `prepare_restart_after_move` now moves the dentries on the call's path first. The script failed
-2 of 2 runs without it, and passed 4 of 4 with it. The bug stays open until longer runs confirm that.
+2 of 2 runs without it, and passed 4 of 4 with it. It passed 12 further runs of 150 s, six at a time on a loaded machine.
+
+## Cost
+
+That restart waits until the daemon has walked its paths.
 
 ## Tests
 

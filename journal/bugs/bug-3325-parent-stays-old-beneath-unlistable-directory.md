@@ -17,8 +17,8 @@ If the credential may not list the new parent, the daemon moves the dentry there
 
 ## Tests
 
-`tests/reproducers/history/parent_stays_old_beneath_unlistable_directory.py --old-parent`. Without that option it also shows bug 3336.
+`tests/reproducers/history/parent_stays_old_beneath_unlistable_directory.py`
 
 ## Cost
 
-Until that lookup, `getcwd` shows the temporary name instead of the old path.
+Until that lookup, `getcwd` fails; see [bug 3403](bug-3403-getcwd-returns-temporary-name.md).

@@ -1,6 +1,6 @@
 # Bug 3334: `open` gives ESTALE beside a rename or hard link on the same mount
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), in the fixes for 0.4.1.
 
@@ -19,15 +19,21 @@ add_directory clears the checks.
 Proposed fix: keep the checks per former state, so that a caller whose LOOKUP followed the departure from that parent stays checked, and a later unlink
 restarts it only if the state at THAT unlink granted less.
 
-## Why its cause stays
+## Fix
 
-It comes from the fix of bug 3027, which exposed data. That bug was worse. No fix was tried yet.
+A file's former states are no longer merged by parent, and the state at a local move or unlink replaces the earlier ones in that parent. A restarted call records each object that
+its lookups find, and ignores the states of that object that had ended by then. A first attempt ignored only the states that had ended before the restart; 8 and 12 opens still failed.
 
-## Partial fix
+A request that changes nothing and has not waited is not restarted for a local move or unlink, if the object grants no more and has the same extended attributes.
+It has the result that it would have had before that change. Without this rule, 1.5% of `getxattr` calls failed beside a repeated replacement.
 
-A restarted call ignores the states that had ended before its restart. In one run, 8 and 12 opens still failed, instead of 414 and 250.
-Probably a request that is held during the restart keeps those states in use. What remains is to keep the checks per former state.
+Changes of an ancestor, and mutations, can still lose two races: [bug 3406](bug-3406-two-local-races-give-estale.md).
+
+## Cost
+
+A record for each distinct mode, owner and set of attributes that a file has had in a parent, instead of one per parent. A restarted thread records up to 4,096 lookups.
 
 ## Tests
 
-`tests/reproducers/permissions/local_replacement_gives_estale.py`, and a second tester's `tests/reproducers/programs/hard_links_of_loosened_file_give_estale.py`
+`tests/reproducers/permissions/local_replacement_gives_estale.py`, a second tester's `tests/reproducers/programs/hard_links_of_loosened_file_give_estale.py`,
+and `tests/reproducers/permissions/local_moves_give_estale.py` for the other calls.

@@ -1,6 +1,6 @@
 # Bug 500: a lookup during another mount's rename detaches a mount
 
-Status: partly fixed.
+Status: fixed, except for a limit of FUSE.
 
 Found by an independent tester (a model).
 
@@ -20,18 +20,17 @@ restarts the call, which now finds the right answer.
 
 Failing all other calls with `EINTR` was undone; see bug 586. Delaying the lookup alone does not help: `d_invalidate` then drops the dentry under its new name.
 
+[Bug 595](bug-595-calls-during-exchange-detach-mounts.md) has the fixes for revalidations that arrive late. `statfs` restarts at its STATFS, and so does a call with the registers of one that has restarted.
+
 ## What remains
 
-The mounts are still detached by a hidden caller, by a call such as `rmdir`, `mkdir` or `statfs` of the old name itself or through a symlink, by a call
-that has already restarted or repeats one that did, and by a lookup that arrives while the dentry is moving. They are also detached if the daemon
-cannot read their mount table or reach the new path.
-
-Since [bug 3036](bug-3036-realpath-during-remote-rename-detaches-mounts.md), most of those calls fail with `EINTR` instead.
+A call that may send no further request, such as `mkdir`, `readlink` or `chmod` of the old name itself, fails with `EINTR` until the dentry has moved; see
+[bug 3036](bug-3036-realpath-during-remote-rename-detaches-mounts.md). The mounts are detached if the daemon cannot read their mount table or reach the new path.
 
 ## Tests
 
-`tests/reproducers/programs/lookup_during_remote_rename_detaches_mounts.py` passes. All cases of
-`test_a_use_of_the_old_name_during_a_rename_keeps_the_mounts` failed before. Six pass, and those of `statvfs` are expected failures.
+`tests/reproducers/programs/lookup_during_remote_rename_detaches_mounts.py`, and all cases of `test_a_use_of_the_old_name_during_a_rename_keeps_the_mounts`,
+which accept neither `EINTR` nor a detached mount.
 
 ## Cost
 
@@ -42,5 +41,3 @@ One scan of the mount tables in `/proc` for the first lookup of each known direc
 In Linux 6.12, `fuse_dentry_revalidate` (`fs/fuse/dir.c`) keeps a dentry only for the same node id, `ENOMEM` or `EINTR`. After the
 right answer, `lookup_fast` (`fs/namei.c`) calls `d_invalidate` (`fs/dcache.c`), which detaches the mounts wherever the dentry is
 by then. A revalidation and a new lookup send the same request.
-
-With the fix of bug 3036, `statvfs` still detached the tmpfs in one of two runs of the stage `cluster`. That was not traced, so its test keeps the expected failure of 0.4.0.

@@ -283,10 +283,7 @@ def test_a_use_of_the_old_name_during_a_rename_keeps_the_mounts(directories, cal
         pool.submit(repeat_call).result(TIMEOUT_SECONDS)
         rename.result(TIMEOUT_SECONDS)
         wait_until(is_name_absent)
-        # statvfs sends no later request at which it could restart.
-        assert error_numbers - ({errno.EINTR} if call is os.statvfs else set()) == {errno.ENOENT}
-        if not is_mounted() and call is os.statvfs:
-            pytest.xfail("bug 500: the tmpfs was detached")
+        assert error_numbers == {errno.ENOENT}
         assert is_mounted()
 
 

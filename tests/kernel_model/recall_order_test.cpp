@@ -43,6 +43,7 @@ class BlockedKernel final : public Kernel {
   [[nodiscard]] std::set<std::filesystem::path> list_mount_point_paths() const override {
     return {};
   }
+  [[nodiscard]] uint64_t get_node_id(InodeId inode_id) const override { return inode_id; }
   [[nodiscard]] bool has_direct_mappings() const override { return false; }
   [[nodiscard]] bool is_own_thread(pid_t) const override { return false; }
   [[nodiscard]] bool is_opening_file(pid_t) const override { return false; }

@@ -46,6 +46,7 @@ class SimulatedNotifier final : public fuse::Kernel {
   [[nodiscard]] std::set<std::filesystem::path> list_mount_point_paths() const override {
     return {};
   }
+  [[nodiscard]] uint64_t get_node_id(InodeId inode_id) const override { return inode_id; }
   [[nodiscard]] bool has_direct_mappings() const override;
   [[nodiscard]] bool is_own_thread(pid_t thread_id) const override;
   [[nodiscard]] bool is_opening_file(pid_t thread_id) const override;

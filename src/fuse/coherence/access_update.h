@@ -18,6 +18,12 @@ struct AccessUpdate : Request {
     uint64_t next_position = 0;  // Of that listing.
   };
 
+  struct MisnamedDentry {
+    InodeId directory_id = 0;
+    InodeId parent_id = 0;
+    std::string name;
+  };
+
   AccessUpdate() { is_access_update = true; }
 
   InodeId inode_id = 0;
@@ -26,12 +32,16 @@ struct AccessUpdate : Request {
   std::map<std::pair<InodeId, InodeId>, NameSearch> name_searches;  // By parent and child.
   // Stand in for the names that the credential may not list, by parent and child.
   std::map<std::pair<InodeId, InodeId>, std::string> temporary_names;
-  std::string last_path;                     // The daemon has looked it up.
-  std::optional<TimePoint> walk_start_time;  // While the daemon looks up a path.
-  std::vector<InodeId> displaced_ids;        // See displace_directory.
+  std::string last_path;                      // The daemon has looked it up.
+  std::optional<TimePoint> walk_start_time;   // While the daemon looks up a path.
+  std::vector<MisnamedDentry> displacements;  // See displace_directory.
+  std::optional<std::vector<MisnamedDentry>> remaining_dentries;  // See unhash_misnamed_dentries.
   size_t restored_count = 0;                 // Those of them whose own update has started.
   std::vector<InodeId> old_path_ids;         // The directory and its ancestors before the update.
-  std::optional<std::string> departed_path;  // Set once its node id is revoked.
+  std::optional<std::string> departed_path;  // Its lookup unhashes the dentry.
+  uint32_t refused_walk_count = 0;           // See NameCoherence::get_refused_walk_count.
+  bool was_walk_refused = false;             // Until the next walk.
+  bool has_no_path = false;                  // The credential may not read it.
   bool is_path_current = false;
   bool has_ended = false;
   int64_t blocked_poll_count = 0;  // Consecutive polls of its walk while no request was held.

@@ -4,7 +4,6 @@
 // ids are revoked, and each use of them fails with ESTALE. Open files keep their node ids and their
 // pages.
 
-#include <memory>
 #include <string>
 #include <utility>
 
@@ -59,20 +58,12 @@ tl::unexpected<Error> WatchUpdater::revoke_subtree(AccessUpdate& update) {
 void WatchUpdater::revoke_directories(const absl::btree_set<InodeId>& directory_ids,
                                       const Task& on_done) {
   NamesByDirectory names = inodes_.list_aliases(directory_ids);
-  const auto pending_count = std::make_shared<size_t>(1);
-  const Task finish_step = [pending_count, on_done] {
-    if (--*pending_count == 0) {
-      on_done();
-    }
-  };
+  absl::flat_hash_map<InodeId, uint64_t> node_ids;
   for (const InodeId directory_id : directory_ids) {
-    const uint64_t node_id = revoke_directory_(directory_id);
-    if (const auto element = names.find(directory_id); element != names.end()) {
-      ++*pending_count;
-      kernel_.drop_names(node_id, std::move(element->second), finish_step);
-    }
+    node_ids[directory_id] = revoke_directory_(directory_id);
   }
-  post_task(finish_step);
+  absl::erase_if(names, [&](const auto& element) { return !node_ids.contains(element.first); });
+  drop_names(std::move(names), [&](InodeId id) { return node_ids.at(id); }, on_done);
 }
 
 }  // namespace epochfs::fuse

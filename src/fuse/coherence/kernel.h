@@ -159,6 +159,7 @@ class Kernel {
   // Returns the path of each mount point that may be within this mount. Reads the mount table
   // of every namespace, so it is for run_inspection.
   [[nodiscard]] virtual std::set<std::filesystem::path> list_mount_point_paths() const = 0;
+  [[nodiscard]] virtual uint64_t get_node_id(InodeId inode_id) const = 0;
   // Whether a direct handle allows shared mappings, as it does from Linux 6.6 on.
   [[nodiscard]] virtual bool has_direct_mappings() const = 0;
   // Whether the requests of this thread come from one of these effects.

@@ -2,8 +2,11 @@
 //
 // If a revalidation does not return the inode of its dentry, the kernel detaches those mounts, even
 // if the dentry has moved meanwhile. So the daemon moves the dentry, returns its inode, and
-// restarts the call at the GETATTR that follows. A call that may send none gets EINTR, after which
+// restarts the call at the request that follows. A call that may send none gets EINTR, after which
 // the kernel keeps the dentry.
+//
+// A revalidation can arrive after its dentry has left the name. So the name keeps the record of
+// that directory until a new lookup of it, which first waits for all such revalidations.
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
@@ -22,11 +25,11 @@
 namespace epochfs::fuse {
 namespace {
 
-// Whether the call next requests the attributes of a directory that its last name has found.
+// Whether the call next sends a GETATTR or STATFS for a directory that its last name has found.
 bool checks_last_directory(const SystemCall& call) {
   const CallRegisters registers = parse_call_registers(call.registers).value_or(CallRegisters{});
   return call.is_stat || registers.number == SYS_chdir || registers.number == SYS_faccessat ||
-         registers.number == SYS_faccessat2 ||
+         registers.number == SYS_faccessat2 || registers.number == SYS_statfs ||
 #ifdef SYS_access
          registers.number == SYS_access ||
 #endif
@@ -47,15 +50,28 @@ bool is_inner_name(const std::vector<std::string>& paths, std::string_view name)
   return is_found;
 }
 
+// The VFS calls that function through a pointer, so it is never inlined.
+bool is_revalidation_stack(const std::string& stack) {
+  return stack.find("fuse_dentry_revalidate") != std::string::npos;
+}
+
 }  // namespace
 
-// Returns the directory whose dentry the LOOKUP may revalidate, or 0.
+// A placeholder would unhash such a dentry, and detach the mounts beneath it.
+Result<bool> NameCoherence::revalidates_directory(Request& request, InodeId directory_id) {
+  if (request.revalidation.value().directory_id != directory_id) {
+    return false;
+  }
+  RETURN_IF_ERROR(requests_.read_system_call(request));  // The thread is then asleep.
+  return is_revalidation_stack(read_kernel_stack(request.thread_id));
+}
+
 InodeId NameCoherence::start_revalidation(Request& request, InodeId parent_id,
                                           std::string_view name) {
   if (!request.revalidation) {
     const InodeId child_id = inodes_.get_dentry_child(parent_id, name);
-    request.revalidation =
-        Revalidation{inodes_.has_alias(child_id, parent_id, name) ? child_id : 0};
+    const bool is_directory = child_id != 0 && inodes_.find_inode(child_id)->is_directory;
+    request.revalidation = Revalidation{is_directory ? child_id : 0};
   }
   return request.revalidation->directory_id;
 }
@@ -68,7 +84,7 @@ Result<std::optional<EntryReply>> NameCoherence::keep_mounts(Request& request,
   Revalidation& revalidation = request.revalidation.value();
   const InodeId directory_id = revalidation.directory_id;
   const std::optional<client::InodeView> leased = operation.peek_attributes(directory_id);
-  if (inodes_.find_inode(directory_id) == nullptr || kernel_.is_own_thread(request.thread_id) ||
+  if (inodes_.find_inode(directory_id) == nullptr ||
       (leased && leased->access->parent_ids().empty())) {
     return std::nullopt;
   }
@@ -80,9 +96,17 @@ Result<std::optional<EntryReply>> NameCoherence::keep_mounts(Request& request,
   }
   ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
   const std::string stack = read_kernel_stack(request.thread_id);
-  // The VFS calls that function through a pointer, so it is never inlined.
-  if (stack.find("fuse_dentry_revalidate") == std::string::npos) {
-    return std::nullopt;  // The old inode would move its dentry back to this name.
+  const bool is_revalidation = stack.empty() ? inodes_.has_alias(directory_id, parent_id, name)
+                                             : is_revalidation_stack(stack);
+  if (!is_revalidation) {  // The old inode would move its dentry back to this name.
+    PROBE("fuse.lookup_follows_revalidations");
+    revalidation.directory_id = 0;
+    kernel_.invalidate_pages(parent_id, {}, /*may_be_dirty=*/true, {kAllThreads},
+                             requests_.make_resume_task(request));
+    return tl::unexpected(Error{kPostponed});
+  }
+  if (stack.empty() || kernel_.is_own_thread(request.thread_id)) {
+    return refuse_revalidation(request, operation, parent_id, name);
   }
   ASSIGN_OR_RETURN(const std::vector<std::string> paths, requests_.read_paths(request, call));
   // That function looks up only inner names, including those in the targets of symlinks.
@@ -101,16 +125,28 @@ Result<std::optional<EntryReply>> NameCoherence::keep_mounts(Request& request,
   if (!view && view.error().code == client::kWouldBlock) {
     return tl::unexpected(view.error());
   }
-  if (!view || inodes_.has_alias(directory_id, parent_id, name) ||
-      !claim_restart(request, call.registers)) {
+  if (!view || inodes_.has_alias(directory_id, parent_id, name)) {
     return refuse_revalidation(request, operation, parent_id, name);
   }
   PROBE("fuse.revalidation_restarted");
+  claim_restart(request, call.registers);  // An earlier claim may be that of an equal call.
   add_moved_entry(directory_id, name, call);
   moved_entries_.at({directory_id, call.thread_id}).must_restart = true;
   record_lookup(*view);
   replies_.invalidate_attributes(directory_id);
   return EntryReply{.child = *view};
+}
+
+Result<void> NameCoherence::restart_after_revalidation(Request& request, InodeId directory_id) {
+  const auto entry = moved_entries_.find({directory_id, request.thread_id});
+  if (entry == moved_entries_.end() || !entry->second.must_restart) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
+  const bool is_same_call = call.registers == entry->second.registers;
+  moved_entries_.erase(entry);
+  return is_same_call ? make_error(std::errc{ESTALE}, "directory_id={} has moved", directory_id)
+                      : Result<void>();
 }
 
 // Linux 6.1 and 6.12 also detach the mounts after each error except ENOMEM and EINTR. A program
@@ -119,7 +155,7 @@ tl::unexpected<Error> NameCoherence::fail_lookup(Request& request, InodeId paren
                                                  std::string_view name, const Error& error) {
   if (error.code == std::errc::no_such_file_or_directory || error.code == std::errc{ESTALE} ||
       error.code == std::errc::interrupted ||
-      inodes_.find_inode(start_revalidation(request, parent_id, name)) == nullptr) {
+      !inodes_.has_alias(start_revalidation(request, parent_id, name), parent_id, name)) {
     return tl::unexpected(error);
   }
   const std::optional<bool> has_mounts = request.revalidation.value().has_mounts;
@@ -162,6 +198,7 @@ Result<std::optional<EntryReply>> NameCoherence::refuse_revalidation(const Reque
     });
   }
   PROBE("fuse.revalidation_refused");
+  refused_walk_count_ += kernel_.is_own_thread(request.thread_id) ? 1 : 0;
   return make_error(std::errc::interrupted, "name={:?} has moved, and has mounts beneath it", name);
 }
 

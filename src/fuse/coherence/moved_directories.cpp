@@ -90,6 +90,16 @@ Result<EntryReply> NameCoherence::make_moved_entry(Request& request, InodeId par
     PROBE("fuse.restart_found_absent_name");
     return EntryReply();
   }
+  const bool has_moved = inodes_.has_other_parent(child.inode_id, parent_id);
+  // A revalidation moves no dentry. If it fails, a new lookup follows.
+  ASSIGN_OR_RETURN(const bool is_revalidation, revalidates_directory(request, child.inode_id));
+  if (is_revalidation) {
+    EntryReply reply = make_entry(request, parent_id, name, child);
+    if (has_moved) {
+      move_directory(parent_id, child.inode_id);
+    }
+    return reply;
+  }
   ASSIGN_OR_RETURN(const bool is_placeholder_usable, can_use_placeholder(request, call, name));
   const bool is_known = call.kind != SystemCallKind::kUnknown;
   // If the daemon cannot tell a restart from a holder of the parent's lock, no fence may hold it.
@@ -105,7 +115,6 @@ Result<EntryReply> NameCoherence::make_moved_entry(Request& request, InodeId par
     }
     return reply;
   }
-  const bool has_moved = inodes_.has_other_parent(child.inode_id, parent_id);
   EntryReply reply = make_entry(request, parent_id, name, child);
   ++moving_lookup_count_;
   if (has_moved) {
@@ -135,18 +144,13 @@ void NameCoherence::add_moved_entry(InodeId parent_id, std::string_view name,
 // thread to send its LOOKUP.
 Result<void> NameCoherence::confirm_moved_entry(Request& request, client::Operation& operation,
                                                 InodeId parent_id) {
+  RETURN_IF_ERROR(restart_after_revalidation(request, parent_id));
   const auto entry = moved_entries_.find({parent_id, request.thread_id});
   if (entry == moved_entries_.end()) {
     return {};
   }
   ASSIGN_OR_RETURN(const SystemCall call, requests_.read_system_call(request));
   MovedEntry& moved = entry->second;
-  if (moved.must_restart) {
-    const bool is_same_call = call.registers == moved.registers;
-    moved_entries_.erase(entry);
-    return is_same_call ? make_error(std::errc{ESTALE}, "directory_id={} has moved", parent_id)
-                        : Result<void>();
-  }
   moved.is_absent = false;
   if (call.kind != SystemCallKind::kPathWalk || call.registers != moved.registers ||
       (moved.expiry_time <= runtime_.get_time() && moved.waiter.lock().get() != &request) ||

@@ -104,6 +104,14 @@ class NameCoherence : CoherenceContext {
   void forget_substitution(InodeId inode_id) { substituted_ids_.erase(inode_id); }
 
   // mount_points.cpp
+  // Returns the directory whose dentry the LOOKUP may revalidate, or 0. Call it at the arrival.
+  InodeId start_revalidation(Request& request, InodeId parent_id, std::string_view name);
+  // Completes `request.revalidation`, whose directory has had `name`, and resumes the request.
+  tl::unexpected<Error> find_mounts(Request& request, std::string_view name);
+  // Counts the daemon's own lookups that got EINTR because they would have detached mounts.
+  [[nodiscard]] uint64_t get_refused_walk_count() const { return refused_walk_count_; }
+  // Fails with ESTALE if the call has received the directory for a name that it has lost.
+  Result<void> restart_after_revalidation(Request& request, InodeId directory_id);
   // Returns the error for a LOOKUP that has failed with `error`, which keeps the mounts beneath it.
   tl::unexpected<Error> fail_lookup(Request& request, InodeId parent_id, std::string_view name,
                                     const Error& error);
@@ -172,13 +180,12 @@ class NameCoherence : CoherenceContext {
   void lower_move_fence(InodeId directory_id);
 
   // mount_points.cpp
-  InodeId start_revalidation(Request& request, InodeId parent_id, std::string_view name);
+  Result<bool> revalidates_directory(Request& request, InodeId directory_id);
   Result<std::optional<EntryReply>> keep_mounts(Request& request, client::Operation& operation,
                                                 InodeId parent_id, std::string_view name);
   Result<std::optional<EntryReply>> refuse_revalidation(const Request& request,
                                                         client::Operation& operation,
                                                         InodeId parent_id, std::string_view name);
-  tl::unexpected<Error> find_mounts(Request& request, std::string_view name);
 
   // outdated_dentries.cpp
   tl::unexpected<Error> restart_entry_change(Request& request, const client::ChangedEntry& entry);
@@ -199,7 +206,8 @@ class NameCoherence : CoherenceContext {
   absl::btree_multiset<InodeId> moving_directory_ids_;
   absl::btree_set<InodeId> unmovable_directory_ids_;  // See refuse_revalidation.
   std::vector<Task> move_callbacks_;                  // Run when the next of those has moved.
-  uint64_t moving_lookup_count_ = 0;                  // LOOKUP replies that named one of those.
+  uint64_t refused_walk_count_ = 0;
+  uint64_t moving_lookup_count_ = 0;  // LOOKUP replies that named one of those.
   std::map<std::pair<InodeId, pid_t>, MovedEntry> moved_entries_;  // By parent and thread.
   absl::flat_hash_map<InodeId, ReadablePlaceholder> readable_placeholders_;
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;  // See claim_restart.

@@ -178,11 +178,16 @@ EntryReply NameCoherence::make_entry(const Request& request, InodeId parent_id,
   return reply;
 }
 
-// The kernel drops an entry whose old dentry it cannot move, so that is left to a LOOKUP.
+// The kernel drops an entry whose old dentry it cannot move, and detaches the mounts beneath the
+// dentry that an entry replaces. So both are left to a LOOKUP.
 std::optional<EntryReply> NameCoherence::make_listed_entry(const Request& request,
                                                            client::Operation& operation,
                                                            InodeId directory_id,
                                                            const client::EntryView& entry) {
+  const InodeId old_id = inodes_.get_dentry_child(directory_id, entry.name);
+  if (old_id != 0 && old_id != entry.child_id && inodes_.find_inode(old_id)->is_directory) {
+    return std::nullopt;
+  }
   const std::optional<client::InodeView> child = operation.peek_attributes(entry.child_id);
   if (!child || operation.has_listed_snapshot() || entry.child_id == root_id_ ||
       !replies_.find_unlinking_threads(request, entry.child_id).empty() ||

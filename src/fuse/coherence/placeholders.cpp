@@ -91,6 +91,10 @@ Result<bool> NameCoherence::needs_placeholder(Request& request, client::Operatio
     if (call.kind != SystemCallKind::kUnknown && !call.may_rename) {
       return false;
     }
+    ASSIGN_OR_RETURN(const bool is_revalidation, revalidates_directory(request, child.inode_id));
+    if (is_revalidation) {
+      return false;  // A directory has one dentry, so this is not also that of the source.
+    }
     if (!is_directory && child.get_link_count() > 1) {
       Result<client::InodeView> link = operation.look_up_entry(other.parent_id, other.name);
       if (!link && link.error().code == client::kWouldBlock) {

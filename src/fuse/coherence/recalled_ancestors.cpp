@@ -1,5 +1,6 @@
 #include "fuse/coherence/recalled_ancestors.h"
 
+#include <absl/hash/hash.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -18,12 +19,20 @@ constexpr uint64_t kChecksPerSweep = 32768;
 constexpr size_t kMaxSearchedIdCount = 4096;
 constexpr size_t kMaxAclBytes = 132;  // 16 entries.
 constexpr char kHashPrefix = '#';     // An ACL starts with its version.
-constexpr uint32_t kNoUserId = UINT32_MAX;
 
 std::string shorten_acl(const std::string& value) {
   return value.size() <= kMaxAclBytes
              ? value
              : kHashPrefix + std::to_string(std::hash<std::string>()(value));
+}
+
+// Never returns 0.
+uint64_t hash_extended_attributes(const proto::Access& access) {
+  uint64_t hash = 1;
+  for (const proto::ExtendedAttribute& attribute : access.extended_attributes()) {
+    hash = absl::HashOf(hash, attribute.name(), attribute.value()) | 1U;
+  }
+  return hash;
 }
 
 void expire_records(auto& records) {
@@ -71,13 +80,17 @@ proto::Access RecalledAncestors::FormerState::make_min_access(const proto::Acces
   return access;
 }
 
+bool RecalledAncestors::FormerState::has_extended_attributes_of(const proto::Access& access) const {
+  return attribute_hash == hash_extended_attributes(access);
+}
+
 void RecalledAncestors::forget_directory(InodeId directory_id) {
   acl_values_.erase(directory_id);
   if (const auto entry = directories_.find(directory_id);
       entry != directories_.end() && entry->second.former_states.empty()) {
     directories_.erase(entry);  // The callers of a file.
   }
-  files_.erase(files_.lower_bound({directory_id, 0}), files_.lower_bound({directory_id + 1, 0}));
+  files_.erase(files_.lower_bound({directory_id}), files_.lower_bound({directory_id + 1}));
 }
 
 void RecalledAncestors::record_acl(InodeId directory_id, const proto::Access& access) {
@@ -89,38 +102,28 @@ void RecalledAncestors::record_acl(InodeId directory_id, const proto::Access& ac
 }
 
 void RecalledAncestors::add_directory(InodeId directory_id, InodeId parent_id,
-                                      const KernelAttributes& attributes, uint64_t sequence) {
+                                      const KernelAttributes& attributes, uint64_t sequence,
+                                      uint64_t attribute_hash) {
   const auto acl = acl_values_.find(directory_id);
-  const FormerState state{parent_id, attributes, acl == acl_values_.end() ? "" : acl->second,
-                          sequence};
+  const FormerState state{
+      parent_id, attributes,          acl == acl_values_.end() ? "" : acl->second,
+      sequence,  /*file_acl_hash=*/0, attribute_hash};
   Directory& directory = directories_[directory_id];
   directory.checks.clear();
   directory.recall_sequence = sequence;
   directory.precedes_sweep = false;
   std::erase_if(directory.former_states, [&](const FormerState& other) {
     return other.parent_id == parent_id && other.attributes == attributes &&
-           other.acl_value == state.acl_value;
+           other.acl_value == state.acl_value && other.attribute_hash == attribute_hash;
   });
   directory.former_states.push_back(state);
 }
 
 void RecalledAncestors::add_file(InodeId file_id, InodeId parent_id,
                                  const KernelAttributes& attributes, uint32_t acl_hash,
-                                 uint64_t sequence) {
-  File file{sequence, attributes.user_id, attributes.group_id, acl_hash,
-            static_cast<uint16_t>(attributes.mode)};
-  File& earlier = files_.try_emplace({file_id, parent_id}, file).first->second;
-  file.mode &= earlier.mode;
-  if (earlier.user_id != file.user_id) {
-    file.user_id = kNoUserId;
-  }
-  if (file.user_id == kNoUserId || earlier.group_id != file.group_id ||
-      earlier.acl_hash != file.acl_hash ||
-      (file.acl_hash != 0 && earlier.mode != attributes.mode)) {
-    file.mode &= S_IRWXU;
-    file.acl_hash = 0;
-  }
-  earlier = file;
+                                 uint64_t sequence, uint64_t attribute_hash) {
+  files_[{file_id, parent_id, attributes.mode, attributes.user_id, attributes.group_id, acl_hash,
+          attribute_hash}] = {sequence};
   directories_.erase(file_id);
 }
 
@@ -130,9 +133,13 @@ void RecalledAncestors::add_local_change(InodeId inode_id, InodeId parent_id,
       .mode = access.mode(), .user_id = access.user_id(), .group_id = access.group_id()};
   if (access.type() == proto::FILE_TYPE_DIRECTORY) {
     record_acl(inode_id, access);
-    add_directory(inode_id, parent_id, attributes, sequence);
+    add_directory(inode_id, parent_id, attributes, sequence, hash_extended_attributes(access));
   } else {
-    add_file(inode_id, parent_id, attributes, hash_acl(access), sequence);
+    // The file is still in that parent, so a walk that has found it there can use this state.
+    files_.erase(files_.lower_bound({inode_id, parent_id}),
+                 files_.lower_bound({inode_id, parent_id + 1}));
+    add_file(inode_id, parent_id, attributes, hash_acl(access), sequence,
+             hash_extended_attributes(access));
   }
 }
 
@@ -149,15 +156,39 @@ std::vector<RecalledAncestors::FormerState> RecalledAncestors::list_former_state
   std::vector<FormerState> states = directory == directories_.end()
                                         ? std::vector<FormerState>()
                                         : directory->second.former_states;
-  for (auto entry = files_.lower_bound({directory_id, 0});
-       entry != files_.end() && entry->first.first == directory_id; ++entry) {
-    const File& file = entry->second;
+  for (auto entry = files_.lower_bound({directory_id});
+       entry != files_.end() && entry->first.file_id == directory_id; ++entry) {
+    const FileState& file = entry->first;
     states.push_back(
-        {.parent_id = entry->first.second,
+        {.parent_id = file.parent_id,
          .attributes = {.mode = file.mode, .user_id = file.user_id, .group_id = file.group_id},
-         .recall_sequence = file.recall_sequence,
-         .file_acl_hash = file.acl_hash});
+         .recall_sequence = entry->second.sequence,
+         .file_acl_hash = file.acl_hash,
+         .attribute_hash = file.attribute_hash});
   }
+  return states;
+}
+
+uint64_t RecalledAncestors::get_min_observable_sequence(InodeId inode_id, CallerId caller_id,
+                                                        uint64_t arrival_sequence) const {
+  const auto walk = walks_.find(caller_id);
+  if (walk == walks_.end() || !walk->second.restart) {
+    return 0;
+  }
+  const Restart& restart = *walk->second.restart;
+  if (const auto found = restart.found_sequences.find(inode_id);
+      found != restart.found_sequences.end() && arrival_sequence > found->second) {
+    return found->second;
+  }
+  return arrival_sequence > restart.request_sequence ? restart.applied_sequence : 0;
+}
+
+std::vector<RecalledAncestors::FormerState> RecalledAncestors::list_observable_states(
+    InodeId inode_id, CallerId caller_id, uint64_t arrival_sequence) const {
+  const uint64_t min_sequence = get_min_observable_sequence(inode_id, caller_id, arrival_sequence);
+  std::vector<FormerState> states = list_former_states(inode_id);
+  std::erase_if(states,
+                [&](const FormerState& state) { return state.recall_sequence < min_sequence; });
   return states;
 }
 
@@ -177,9 +208,8 @@ bool RecalledAncestors::record_request(InodeId directory_id, CallerId caller_id,
     return false;
   }
   Directory& directory = entry->second;
-  if (const Walk* walk = find_walk(caller_id);
-      walk != nullptr && walk->restart && arrival_sequence > walk->restart->request_sequence &&
-      directory.recall_sequence < walk->restart->applied_sequence) {
+  if (directory.recall_sequence <
+      get_min_observable_sequence(directory_id, caller_id, arrival_sequence)) {
     return false;
   }
   if (arrival_sequence <= directory.recall_sequence) {
@@ -212,7 +242,7 @@ void RecalledAncestors::record_check(InodeId directory_id, CallerId caller_id, u
     return;
   }
   directory->second.wait_sequences.erase(caller_id);
-  if (directory->second.checks.insert_or_assign(caller_id, Check{sequence}).second &&
+  if (directory->second.checks.insert_or_assign(caller_id, SequenceRecord{sequence}).second &&
       ++check_count_ % kChecksPerSweep == 0) {
     for (auto& entry : directories_) {
       expire_records(entry.second.checks);
@@ -221,17 +251,17 @@ void RecalledAncestors::record_check(InodeId directory_id, CallerId caller_id, u
   }
 }
 
-void RecalledAncestors::record_lookup(CallerId caller_id, InodeId parent_id,
-                                      InodeId found_directory_id) {
+void RecalledAncestors::record_lookup(CallerId caller_id, InodeId parent_id, InodeId child_id,
+                                      uint64_t sequence) {
   Walk* walk = find_walk(caller_id);
   if (walk == nullptr) {
     return;
   }
   walk->replaced_key.reset();
-  if (walk->restart &&
-      walk->restart->searched_ids.size() + walk->restart->found_ids.size() < kMaxSearchedIdCount) {
+  if (walk->restart && walk->restart->searched_ids.size() + walk->restart->found_sequences.size() <
+                           kMaxSearchedIdCount) {
     walk->restart->searched_ids.insert(parent_id);
-    walk->restart->found_ids.insert(found_directory_id);
+    walk->restart->found_sequences[child_id] = sequence;
   } else {
     walks_.erase(caller_id);
   }

@@ -35,11 +35,16 @@ class RecalledAncestors {
     // Here such an ACL admits only the owner. The result has the type of `current`.
     [[nodiscard]] proto::Access make_min_access(const proto::Access& current) const;
 
+    // False if they are unknown.
+    [[nodiscard]] bool has_extended_attributes_of(const proto::Access& access) const;
+
     InodeId parent_id = 0;  // 0 for the root.
     KernelAttributes attributes;
     std::string acl_value;         // Empty without an access ACL. Only the hash of a large one.
     uint64_t recall_sequence = 0;  // Of the last recall of this state.
     uint32_t file_acl_hash = 0;    // A file has this instead of `acl_value`. See hash_acl.
+    // Of all extended attributes, if a change on this mount has ended the state. Otherwise 0.
+    uint64_t attribute_hash = 0;
   };
 
   // A call that was restarted. It then trusts no dentry, so its lookups show its whole walk.
@@ -52,7 +57,8 @@ class RecalledAncestors {
     uint64_t applied_sequence = 0;
     uint64_t request_sequence = 0;
     absl::flat_hash_set<InodeId> searched_ids;  // The parents of the caller's lookups since.
-    absl::flat_hash_set<InodeId> found_ids;     // The directories that those have found.
+    // The objects that those have found, each with a sequence from the time of its last reply.
+    absl::flat_hash_map<InodeId, uint64_t> found_sequences;
   };
 
   // What the earlier requests of a caller say about its walk.
@@ -69,16 +75,20 @@ class RecalledAncestors {
 
   // Reports a recall of the access key of a directory, after the request with `sequence`.
   void add_directory(InodeId directory_id, InodeId parent_id, const KernelAttributes& attributes,
-                     uint64_t sequence);
+                     uint64_t sequence, uint64_t attribute_hash = 0);
   // The same for one parent of a file.
   void add_file(InodeId file_id, InodeId parent_id, const KernelAttributes& attributes,
-                uint32_t acl_hash, uint64_t sequence);
+                uint32_t acl_hash, uint64_t sequence, uint64_t attribute_hash = 0);
   // Reports that this mount is about to change `access`, or to remove the object from `parent_id`.
   void add_local_change(InodeId inode_id, InodeId parent_id, const proto::Access& access,
                         uint64_t sequence);
   // Lets the methods below accept a file as their directory. Few files need that memory.
   void track_callers(InodeId inode_id);
   [[nodiscard]] std::vector<FormerState> list_former_states(InodeId directory_id) const;
+  // Omits the states that had ended before the caller restarted a call, or found the object since.
+  [[nodiscard]] std::vector<FormerState> list_observable_states(InodeId inode_id,
+                                                                CallerId caller_id,
+                                                                uint64_t arrival_sequence) const;
   // Reports that no request waits. A walk that starts before such a time ends soon after it, or
   // sends a request.
   void record_idle_time(TimePoint time);
@@ -95,37 +105,43 @@ class RecalledAncestors {
   // The requests of the caller that arrive after `sequence` need no check.
   void record_check(InodeId directory_id, CallerId caller_id, uint64_t sequence);
 
-  void record_lookup(CallerId caller_id, InodeId parent_id, InodeId found_directory_id);
+  // `sequence` must exceed that of each recorded state.
+  void record_lookup(CallerId caller_id, InodeId parent_id, InodeId child_id, uint64_t sequence);
   // Each result is valid until the next call of a non-const method.
   [[nodiscard]] Walk* find_walk(CallerId caller_id);
   [[nodiscard]] Walk& add_walk(CallerId caller_id);
 
  private:
-  struct Check {
+  struct SequenceRecord {
     uint64_t sequence = 0;
     bool precedes_sweep = false;
   };
 
   struct Directory {
     std::vector<FormerState> former_states;
-    absl::flat_hash_map<CallerId, Check> checks;
+    absl::flat_hash_map<CallerId, SequenceRecord> checks;
     absl::flat_hash_map<CallerId, uint64_t> wait_sequences;  // See has_waited.
     uint64_t recall_sequence = 0;
     bool precedes_sweep = false;
   };
 
-  // The permissions that all states of a file beneath one parent have granted.
-  struct File {
-    uint64_t recall_sequence = 0;
+  struct FileState {
+    InodeId file_id = 0;
+    InodeId parent_id = 0;
+    uint32_t mode = 0;
     uint32_t user_id = 0;
     uint32_t group_id = 0;
     uint32_t acl_hash = 0;
-    uint16_t mode = 0;
-    bool precedes_sweep = false;
+    uint64_t attribute_hash = 0;
+
+    friend auto operator<=>(const FileState&, const FileState&) = default;
   };
 
+  [[nodiscard]] uint64_t get_min_observable_sequence(InodeId inode_id, CallerId caller_id,
+                                                     uint64_t arrival_sequence) const;
+
   absl::flat_hash_map<InodeId, Directory> directories_;
-  absl::btree_map<std::pair<InodeId, InodeId>, File> files_;  // By file id and parent id.
+  absl::btree_map<FileState, SequenceRecord> files_;  // With the last recall of each state.
   absl::flat_hash_map<CallerId, Walk> walks_;
   absl::flat_hash_map<InodeId, std::string> acl_values_;
   TimePoint idle_time_;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <functional>
@@ -46,9 +47,14 @@ class WatchUpdater : CoherenceContext {
   void set_revoke_callback(RevokeCallback callback) { revoke_directory_ = std::move(callback); }
   void end_watcher_wait(const Request& request) {
     watcher_wait_locks_.erase(request.arrival_sequence);
+    unanswered_moves_.erase(request.arrival_sequence);
   }
 
   // watched_paths.cpp
+  // Reports that a RENAME is applied. The kernel moves its dentries only after the reply.
+  void record_local_move(const Request& request) {
+    unanswered_moves_[request.arrival_sequence] = request.changed_ids;
+  }
   // Whether the dentry of a directory may have another parent than `view`.
   [[nodiscard]] bool is_misplaced(const client::InodeView& view);
   Result<void> follow_missed_move(Request& request, const client::InodeView& view);
@@ -67,9 +73,11 @@ class WatchUpdater : CoherenceContext {
   void answer_access_update(AccessUpdate& update);
 
   // watched_paths.cpp
+  [[nodiscard]] bool has_unanswered_move(InodeId directory_id) const;
   Result<void> update_path(AccessUpdate& update, client::Operation& operation);
   Result<void> displace_directory(AccessUpdate& update, client::Operation& operation,
                                   const std::string& path);
+  [[nodiscard]] Task start_walk(AccessUpdate& update);
   tl::unexpected<Error> walk_path(
       AccessUpdate& update, std::string path, const Task& on_done = [] {});
   Result<std::string> find_current_path(AccessUpdate& update, client::Operation& operation);
@@ -93,6 +101,13 @@ class WatchUpdater : CoherenceContext {
   // temporary_names.cpp
   std::string add_temporary_name(InodeId inode_id);
 
+  // misnamed_dentries.cpp
+  Result<std::vector<AccessUpdate::MisnamedDentry>> list_misnamed_dentries(
+      const AccessUpdate& update, client::Operation& operation);
+  Result<void> unhash_misnamed_dentries(AccessUpdate& update, client::Operation& operation);
+  void drop_names(NamesByDirectory names, absl::FunctionRef<uint64_t(InodeId)> get_node_id,
+                  const Task& on_done);
+
   RevokeCallback revoke_directory_;
   absl::flat_hash_map<std::string, InodeId> temporary_names_;
   absl::btree_multiset<InodeId> updating_ids_;
@@ -102,6 +117,8 @@ class WatchUpdater : CoherenceContext {
   // The inodes that each request which waits for watchers has locked, by its arrival sequence.
   // kRenameLockId stands for the kernel's lock on renames between directories.
   absl::btree_multimap<uint64_t, InodeId> watcher_wait_locks_;
+  // The directories of each applied RENAME without a reply, by its arrival sequence.
+  absl::btree_map<uint64_t, std::vector<InodeId>> unanswered_moves_;
 };
 
 }  // namespace epochfs::fuse

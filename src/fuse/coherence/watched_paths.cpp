@@ -1,7 +1,10 @@
 // Moves the dentry of a watched directory that another client has renamed. No notification does
 // that, so the daemon looks up the current path.
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <functional>
 #include <string>
 #include <utility>
 
@@ -13,6 +16,7 @@ namespace {
 
 // Each blocked walk occupies a thread.
 constexpr uint32_t kMaxWalkCount = 32;
+constexpr uint32_t kMaxRefusedWalkCount = 16;
 
 bool has_parent_component(const std::string& path) {
   return ('/' + path + '/').find("/../") != std::string::npos;
@@ -28,6 +32,12 @@ bool WatchUpdater::is_misplaced(const client::InodeView& view) {
          (names_.is_moving(directory_id) ||
           (inodes_.has_other_parent(directory_id, view.access->parent_ids(0)) &&
            inodes_.list_parent_ids(directory_id).front() != view.access->parent_ids(0)));
+}
+
+bool WatchUpdater::has_unanswered_move(InodeId directory_id) const {
+  return std::ranges::any_of(unanswered_moves_, [=](const auto& move) {
+    return std::ranges::count(move.second, directory_id) != 0;
+  });
 }
 
 // The kernel checks the permissions of a directory before it follows "..". So a path walk, which
@@ -46,7 +56,7 @@ Result<void> WatchUpdater::follow_missed_move(Request& request, const client::In
     PROBE("fuse.path_walk_follows_update");
     return requests_.postpone_request(request, update_waiters_);
   }
-  if (names_.is_moving(directory_id)) {
+  if (names_.is_moving(directory_id) || has_unanswered_move(directory_id)) {
     return requests_.poll_request(request);
   }
   if (!std::exchange(request.has_followed_move, true)) {
@@ -66,7 +76,14 @@ Result<void> WatchUpdater::follow_missed_move(Request& request, const client::In
 
 // Succeeds without a move if the directory was removed, or the credential may not read its path.
 Result<void> WatchUpdater::update_path(AccessUpdate& update, client::Operation& operation) {
-  if (!update.is_path_current && update.inode_id != root_id_) {
+  if (!update.is_path_current && !update.has_no_path && update.inode_id != root_id_) {
+    // The path would lead through dentries that the kernel has yet to move.
+    if (std::ranges::any_of(inodes_.list_path_ids(update.inode_id),
+                            std::bind_front(&WatchUpdater::has_unanswered_move, this))) {
+      update.walk_start_time = update.walk_start_time.value_or(runtime_.get_time());
+      return requests_.poll_request(update);
+    }
+    update.walk_start_time.reset();
     ASSIGN_OR_RETURN(const bool is_outside_mount, has_left_mount(operation, update.inode_id));
     if (is_outside_mount) {
       return revoke_subtree(update);
@@ -74,6 +91,10 @@ Result<void> WatchUpdater::update_path(AccessUpdate& update, client::Operation& 
     Result<std::string> path = find_current_path(update, operation);
     if (!path && path.error().code == client::kWouldBlock) {
       return tl::unexpected(std::move(path.error()));
+    }
+    update.has_no_path = !path && path.error().code == std::errc::permission_denied;
+    if (update.has_no_path) {
+      return requests_.poll_request(update);
     }
     if (path && *path != update.last_path) {
       if (walk_count_ >= kMaxWalkCount) {
@@ -86,14 +107,14 @@ Result<void> WatchUpdater::update_path(AccessUpdate& update, client::Operation& 
                        [this, &update] { record_temporary_names(update); });
     }
   }
-  if (update.restored_count < update.displaced_ids.size()) {
-    const InodeId displaced_id = update.displaced_ids[update.restored_count++];
+  if (update.restored_count < update.displacements.size()) {
+    const InodeId displaced_id = update.displacements[update.restored_count++].directory_id;
     post_task([this, displaced_id, resume = requests_.make_resume_task(update)] {
       update_access(displaced_id, resume);
     });
     return tl::unexpected(Error{kPostponed});
   }
-  return {};
+  return unhash_misnamed_dentries(update, operation);
 }
 
 // After an exchange, `path` leads through another directory's dentry. Its failed revalidation would
@@ -102,6 +123,7 @@ Result<void> WatchUpdater::update_path(AccessUpdate& update, client::Operation& 
 Result<void> WatchUpdater::displace_directory(AccessUpdate& update, client::Operation& operation,
                                               const std::string& path) {
   InodeId other_id = 0;
+  InodeId other_parent_id = 0;
   size_t name_offset = 0;
   std::string prefix = path;
   for (InodeId directory_id = update.inode_id; directory_id != root_id_;) {
@@ -111,8 +133,10 @@ Result<void> WatchUpdater::displace_directory(AccessUpdate& update, client::Oper
     const std::string name = prefix.substr(offset);
     if (const InodeId child_id = inodes_.get_dentry_child(parent_id, name);
         child_id != directory_id && inodes_.has_alias(child_id, parent_id, name) &&
-        !inodes_.has_other_parent(child_id, parent_id) &&
-        std::ranges::count(update.displaced_ids, child_id) == 0) {
+        (update.was_walk_refused ||
+         (!inodes_.has_other_parent(child_id, parent_id) &&
+          std::ranges::count(update.displacements, child_id,
+                             &AccessUpdate::MisnamedDentry::directory_id) == 0))) {
       const Result<const proto::Access*> other = operation.get_access(child_id);
       if (!other && other.error().code == client::kWouldBlock) {
         return tl::unexpected(other.error());
@@ -120,6 +144,7 @@ Result<void> WatchUpdater::displace_directory(AccessUpdate& update, client::Oper
       ASSIGN_OR_RETURN(const bool is_outside_mount, has_left_mount(operation, child_id));
       if (other && !(*other)->parent_ids().empty() && !is_outside_mount) {
         other_id = child_id;
+        other_parent_id = parent_id;
         name_offset = offset;
       }
     }
@@ -130,29 +155,42 @@ Result<void> WatchUpdater::displace_directory(AccessUpdate& update, client::Oper
     return {};
   }
   PROBE("fuse.directory_displaced");
-  update.displaced_ids.push_back(other_id);
   const std::string name = add_temporary_name(other_id);
+  update.displacements.push_back({other_id, other_parent_id, name});
   return walk_path(update, path.substr(0, name_offset) + name,
                    [this, name] { temporary_names_.erase(name); });
 }
 
-tl::unexpected<Error> WatchUpdater::walk_path(AccessUpdate& update, std::string path,
-                                              const Task& on_done) {
+// Precedes an effect that can wait for the lock of a directory. The result must follow it.
+Task WatchUpdater::start_walk(AccessUpdate& update) {
   requests_.begin_own_call();
   ++walk_count_;
   update.walk_start_time = runtime_.get_time();
-  kernel_.look_up_path(std::move(path),
-                       [this, &update, on_done, resume = requests_.make_resume_task(update)](
-                           InodeId found_id, const Task& close_path) {
-                         requests_.end_own_call();
-                         --walk_count_;
-                         update.walk_start_time.reset();
-                         update.is_path_current = found_id == update.inode_id;
-                         close_path();
-                         on_done();
-                         requests_.resume_requests(walk_waiters_);
-                         resume();
-                       });
+  return [this, &update, resume = requests_.make_resume_task(update)] {
+    requests_.end_own_call();
+    --walk_count_;
+    update.walk_start_time.reset();
+    requests_.resume_requests(walk_waiters_);
+    resume();
+  };
+}
+
+tl::unexpected<Error> WatchUpdater::walk_path(AccessUpdate& update, std::string path,
+                                              const Task& on_done) {
+  kernel_.look_up_path(
+      std::move(path), [this, &update, on_done, refused_count = names_.get_refused_walk_count(),
+                        end_walk = start_walk(update)](InodeId found_id, const Task& close_path) {
+        update.is_path_current = found_id == update.inode_id;
+        update.was_walk_refused = found_id == 0 &&
+                                  refused_count != names_.get_refused_walk_count() &&
+                                  ++update.refused_walk_count <= kMaxRefusedWalkCount;
+        if (update.was_walk_refused) {
+          update.last_path.clear();
+        }
+        close_path();
+        on_done();
+        end_walk();
+      });
   return tl::unexpected(Error{kPostponed});
 }
 
@@ -216,6 +254,7 @@ Result<std::string> WatchUpdater::find_current_name(AccessUpdate& update,
     }
     search = {};
   }
+  RETURN_IF_ERROR(operation.authorize_access(parent_id, R_OK));
   while (search.name.empty()) {
     const uint64_t first_position = search.next_position;
     RETURN_IF_ERROR(

@@ -36,20 +36,51 @@ Result<const proto::Access*> find_access(client::Operation& operation, InodeId d
   return access;
 }
 
-// Whether the caller may not search `parent_id` or an ancestor that `former_parent_id` lacks.
+// Returns the directory, and the ancestors that it has had throughout each walk in progress.
+std::vector<InodeId> list_lasting_path_ids(const FuseRequest& request, InodeId directory_id) {
+  std::vector<InodeId> ids =
+      get_adapter(request.handle).get_coherence().get_inodes().list_path_ids(directory_id);
+  const auto moved = std::ranges::adjacent_find(ids, [&](InodeId child_id, InodeId parent_id) {
+    return std::ranges::any_of(get_recalled_ancestors(request).list_former_states(child_id),
+                               [=](const auto& former) { return former.parent_id != parent_id; });
+  });
+  ids.erase(moved == ids.end() ? moved : moved + 1, ids.end());
+  return ids;
+}
+
+// Returns the parent of a directory that the caller may search, and otherwise 0.
+Result<InodeId> pass_directory(const FuseRequest& request, client::Operation& operation,
+                               InodeId directory_id) {
+  ASSIGN_OR_RETURN(const proto::Access* access, find_access(operation, directory_id));
+  if (access == nullptr || !request.caller.check_access(*access, X_OK)) {
+    return 0;
+  }
+  if (directory_id == get_adapter(request.handle).get_coherence().get_root_id()) {
+    return directory_id;
+  }
+  return access->parent_ids().empty() ? 0 : access->parent_ids(0);
+}
+
+// Whether the caller can reach `parent_id` neither from `former_parent_id` nor from the root.
 Result<bool> is_moved_out_of_reach(const FuseRequest& request, client::Operation& operation,
                                    InodeId former_parent_id, InodeId parent_id) {
-  const std::vector<InodeId> former_ids =
-      get_adapter(request.handle).get_coherence().get_inodes().list_path_ids(former_parent_id);
-  while (parent_id != kRootInodeId && std::ranges::count(former_ids, parent_id) == 0) {
-    ASSIGN_OR_RETURN(const proto::Access* access, find_access(operation, parent_id));
-    if (access == nullptr || access->parent_ids().empty() ||
-        !request.caller.check_access(*access, X_OK)) {
-      return true;
+  const std::vector<InodeId> former_ids = list_lasting_path_ids(request, former_parent_id);
+  for (InodeId directory_id = parent_id;;) {
+    ASSIGN_OR_RETURN(const InodeId next_id, pass_directory(request, operation, directory_id));
+    if (next_id == 0 || next_id == directory_id) {
+      return next_id == 0;
     }
-    parent_id = access->parent_ids(0);
+    const auto common = std::ranges::find(former_ids, directory_id);
+    bool is_reachable = common != former_ids.end();
+    for (auto id = former_ids.begin(); is_reachable && id != common; ++id) {
+      ASSIGN_OR_RETURN(const InodeId passed_id, pass_directory(request, operation, *id));
+      is_reachable = passed_id != 0;
+    }
+    if (is_reachable) {
+      return false;
+    }
+    directory_id = next_id;
   }
-  return false;
 }
 
 bool may_have_gained_access(const Caller& caller, const proto::Access& former,
@@ -85,19 +116,17 @@ Result<bool> has_reachable_link(const FuseRequest& request, client::Operation& o
   return false;
 }
 
-// Omits the states that had ended before the caller's latest restart.
+std::vector<RecalledAncestors::FormerState> list_observable_states(const FuseRequest& request,
+                                                                   InodeId inode_id) {
+  return get_recalled_ancestors(request).list_observable_states(inode_id, get_caller_id(request),
+                                                                request.arrival_sequence);
+}
+
 std::vector<RecalledAncestors::FormerState> list_states_in_lost_parents(
     const FuseRequest& request, InodeId inode_id, const proto::Access& access) {
-  RecalledAncestors& recalled = get_recalled_ancestors(request);
-  const RecalledAncestors::Walk* walk = recalled.find_walk(get_caller_id(request));
-  const uint64_t applied_sequence =
-      walk != nullptr && walk->restart && request.arrival_sequence > walk->restart->request_sequence
-          ? walk->restart->applied_sequence
-          : 0;
-  std::vector<RecalledAncestors::FormerState> states = recalled.list_former_states(inode_id);
+  std::vector<RecalledAncestors::FormerState> states = list_observable_states(request, inode_id);
   std::erase_if(states, [&](const RecalledAncestors::FormerState& former) {
-    return former.parent_id == 0 || former.recall_sequence < applied_sequence ||
-           std::ranges::count(access.parent_ids(), former.parent_id) != 0;
+    return former.parent_id == 0 || std::ranges::count(access.parent_ids(), former.parent_id) != 0;
   });
   return states;
 }
@@ -144,7 +173,7 @@ Result<std::optional<ClosedAncestor>> find_closing_change(const FuseRequest& req
       ancestor_id != kRootInodeId && !access->parent_ids().empty();
   std::optional<ClosedAncestor> closed;
   for (const RecalledAncestors::FormerState& former :
-       get_recalled_ancestors(request).list_former_states(ancestor_id)) {
+       list_observable_states(request, ancestor_id)) {
     const bool has_moved = has_parent && former.parent_id != access->parent_ids(0);
     if (may_have_lost_search(request.caller, former.make_access(access), *access)) {
       return ClosedAncestor{ancestor, /*is_moved=*/false,
@@ -208,7 +237,10 @@ Result<std::optional<PassedAncestor>> find_departed_object(const FuseRequest& re
   }
   ASSIGN_OR_RETURN(const proto::Access* access, find_access(operation, inode_id));
   const auto may_have_departed = [&](const RecalledAncestors::FormerState& former) {
-    return includes_orphans || !access->parent_ids().empty() ||
+    // Such a request has the result that it would have had before the local change.
+    const bool is_unaffected = request.kind != RequestKind::kMutation && !request.is_held &&
+                               former.has_extended_attributes_of(*access);
+    return (!is_unaffected && (includes_orphans || !access->parent_ids().empty())) ||
            may_have_gained_access(request.caller, former.make_min_access(*access), *access);
   };
   if (access == nullptr ||

@@ -210,9 +210,12 @@ Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
   Coherence& coherence = get_adapter(request.handle).get_coherence();
   RETURN_IF_ERROR(
       coherence.get_replies().prepare_removal(request, operation, target.parent_id, target.name));
-  if (Result<void> result = operation.rename_entry(source.parent_id, source.name, target.parent_id,
-                                                   target.name, mode);
-      !result) {
+  Result<void> result =
+      operation.rename_entry(source.parent_id, source.name, target.parent_id, target.name, mode);
+  if (result || operation.get_pending_mutation() != nullptr) {
+    coherence.get_watches().record_local_move(request);
+  }
+  if (!result) {
     // After ENOENT the kernel would unhash the source. The restart fails earlier; see
     // check_removed_directory.
     if (result.error().code == std::errc::no_such_file_or_directory && !request.is_replayed &&

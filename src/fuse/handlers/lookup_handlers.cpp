@@ -240,7 +240,8 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
                                     std::bind_front(look_up_handle, parent_id, text == ".."));
     return;
   }
-  get_adapter(handle).run_request(
+  FuseAdapter& adapter = get_adapter(handle);
+  const FuseRequestPointer lookup = adapter.make_request(
       handle,
       [parent_id, name = std::string(name), failure = std::optional<Error>()](
           FuseRequest& request, client::Operation& operation) mutable -> Result<void> {
@@ -257,6 +258,8 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
             .get_names()
             .fail_lookup(request, parent_id, name, *failure);
       });
+  adapter.get_coherence().get_names().start_revalidation(*lookup, parent_id, name);
+  adapter.get_runner().run_request(lookup);
 }
 
 void handle_forget(fuse_req_t handle, fuse_ino_t node_id, uint64_t lookup_count) {

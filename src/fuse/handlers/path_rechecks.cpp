@@ -69,7 +69,7 @@ tl::unexpected<Error> make_closed_error(std::errc code, const ClosedAncestor& cl
 Result<void> check_restarted_walk(const FuseRequest& request,
                                   const RecalledAncestors::Restart& restart,
                                   const ClosedAncestor& closed) {
-  const bool is_found = restart.found_ids.contains(closed.ancestor_id);
+  const bool is_found = restart.found_sequences.contains(closed.ancestor_id);
   if (is_found && closed.is_denied &&
       contains_names(restart.paths,
                      list_passed_names(request, closed, /*includes_ancestor=*/true))) {
@@ -355,8 +355,8 @@ Result<void> recheck_lookup_path(FuseRequest& request, client::Operation& operat
 void record_lookup_step(const FuseRequest& request, InodeId parent_id, std::string_view name,
                         InodeId old_child_id, const std::optional<client::InodeView>& child) {
   RecalledAncestors& recalled = get_recalled_ancestors(request);
-  const bool is_directory = child && child->access->type() == proto::FILE_TYPE_DIRECTORY;
-  recalled.record_lookup(get_caller_id(request), parent_id, is_directory ? child->inode_id : 0);
+  recalled.record_lookup(get_caller_id(request), parent_id, child ? child->inode_id : 0,
+                         get_coherence(request).get_requests().allocate_sequence());
   if (recalled.is_empty() || !child) {
     return;
   }

@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <fcntl.h>
 #include <linux/openat2.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -264,14 +265,18 @@ void KernelNotifier::refresh_attributes(InodeId inode_id, pid_t thread_id,
       });
 }
 
-// The lookup stays on this mount, because another file system could return ESTALE for ever.
+// The lookup stays on this mount, because another file system could return ESTALE for ever. At a
+// mount point, it continues in a clone of this mount, which has no other mounts beneath it.
 void KernelNotifier::look_up_path(std::string path, PathCallback on_done) {
   submit_job([this, path = std::move(path), on_done = std::move(on_done)]() -> Task {
-    const FileDescriptor root = channel_.get_locator().open_root();
+    FileDescriptor root = channel_.get_locator().open_root();
     const auto file = std::make_shared<FileDescriptor>();
     for (Duration interval{}; !is_stopping_; interval += kRetryIntervalStep) {
       *file = open_long_path(root, path);
-      if (file->is_valid() || errno != ESTALE) {
+      if (!file->is_valid() && errno == EXDEV) {
+        root = FileDescriptor(
+            open_tree(root.get(), "", OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH));
+      } else if (file->is_valid() || errno != ESTALE) {
         break;
       }
       std::this_thread::sleep_for(interval);

@@ -47,6 +47,9 @@ class KernelNotifier final : public Kernel {
   void look_up_arguments(const SystemCall& call, std::function<void(bool)> on_done) override;
   void run_inspection(Task work, Task on_done) override;
   [[nodiscard]] std::set<std::filesystem::path> list_mount_point_paths() const override;
+  [[nodiscard]] uint64_t get_node_id(InodeId inode_id) const override {
+    return channel_.get_node_id(inode_id);
+  }
   [[nodiscard]] bool has_direct_mappings() const override { return channel_.has_direct_mappings(); }
   [[nodiscard]] bool is_own_thread(pid_t thread_id) const override;
   [[nodiscard]] bool is_opening_file(pid_t thread_id) const override;

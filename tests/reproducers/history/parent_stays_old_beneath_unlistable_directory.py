@@ -5,30 +5,16 @@ So the credential may search and change `new`, but not list it. There is no faul
 user's call starts three seconds after the `rename` has returned.
 
 Expected: `new/output` is deleted, and `old/output` remains. In the control, the mode is 0777.
-With --old-parent, the call may also fail with ESTALE if it deletes nothing.
 """
 
 import os
-import sys
 import time
 
 from support.cluster import start_cluster
 from support.files import create_object
-from support.processes import run_epochfs
+from support.mounts import restrict_mount
 from support.runner import IS_CONTROL, run_reproducer
 from support.user_process import USER_ID
-
-
-def restrict_mount(cluster, name):
-    cluster.stop_node(name)
-    credential_path = cluster.directory / "credentials" / f"{name}.pem"
-    credential_path.unlink()
-    run_epochfs(
-        *("credential", "issue", cluster.directory / "authority", f"--name={name}"),
-        *("--role=client", f"--users={USER_ID}", f"--groups={USER_ID}"),
-        f"--output={credential_path}",
-    )
-    cluster.start_node(name)
 
 
 def run_case():
@@ -45,8 +31,6 @@ def run_case():
         time.sleep(3)
         outcome = user.run_call(os.unlink, "../output")
         remaining_names = [name for name in ("old", "new") if os.path.exists(f"{name}/output")]
-        if "--old-parent" in sys.argv and outcome == "ESTALE":
-            return ["old", "new"], remaining_names
         return ("OK", ["old"]), (outcome, remaining_names)
 
 

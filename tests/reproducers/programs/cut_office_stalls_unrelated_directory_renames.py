@@ -3,8 +3,8 @@ old.
 
 Trigger: on mount 1, one mv into the cut office's own directory waits. Mount 0 then moves a
 directory of another tree, which mount 1 has open and the cut office has never used.
-Expected: the rename takes a few round trips, and ".." on mount 1 is then the new parent. That call
-may wait until the cut has ended.
+Expected: the rename takes a few round trips, and mount 1 then shows the new path and answers ".."
+with the new parent, still during the cut.
 Control: no mv waits on mount 1.
 """
 
@@ -44,13 +44,14 @@ def run_case():
             actual.append(round(time.monotonic() - start_time, 1))
         with ThreadPoolExecutor(1) as pool:
             opening = pool.submit(os.open, "../config", os.O_RDONLY, dir_fd=descriptor)
-            wait([opening], timeout=3)
+            is_answered = bool(wait([opening], timeout=3).done)
+            path = os.path.relpath(os.readlink(f"/proc/self/fd/{descriptor}"), watcher)
             cluster.heal_partitions()
             content = os.read(opening.result(), 10)
         return make_outcome(
-            max(actual) < 3 and content == b"new",
-            "renames below 3 s, and b'new'",
-            (actual, content),
+            max(actual) < 3 and (is_answered, content, path) == (True, b"new", "tree/new/build"),
+            "renames below 3 s, True, b'new' and tree/new/build",
+            (actual, is_answered, content, path),
         )
 
 

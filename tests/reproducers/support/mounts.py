@@ -77,3 +77,11 @@ def start_mount(
     ]
     start_daemon(cluster, name, arguments, lambda: list_mount_points(path))
     return path
+
+
+def restrict_mount(cluster, name):
+    """Restarts a mount with a credential for USER_ID alone."""
+    cluster.stop_node(name)
+    (cluster.directory / "credentials" / f"{name}.pem").unlink()
+    issue_credential(cluster, name, f"--users={USER_ID}", f"--groups={USER_ID}")
+    cluster.start_node(name)
