@@ -93,6 +93,7 @@ void FollowerProgress::receive_reply(const proto::RaftAppendReply& reply) {
     return;
   }
   is_stopping_ = reply.is_stopping();
+  awaits_repair_ = reply.awaits_repair();
   matched_index_ = std::max(matched_index_, reply.matched_index());
   durable_index_ = std::max(durable_index_, reply.durable_index());
   applied_index_ = std::max(applied_index_, reply.applied_index());

@@ -69,6 +69,7 @@ class FollowerProgress {
   // Whether the leader keeps the entries after get_replicated_index(), within its limit.
   [[nodiscard]] bool needs_log() const;
   [[nodiscard]] bool is_stopping() const { return is_stopping_; }
+  [[nodiscard]] bool awaits_repair() const { return awaits_repair_; }
   // Whether the follower answers, is verified, and has synced and applied the entry at `index`.
   [[nodiscard]] bool has_caught_up_to(uint64_t index) const;
 
@@ -108,6 +109,7 @@ class FollowerProgress {
   bool has_own_store_ = false;
   bool is_verified_ = false;
   bool is_stopping_ = false;
+  bool awaits_repair_ = false;
   bool is_heartbeat_due_ = false;
 };
 

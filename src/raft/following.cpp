@@ -75,6 +75,7 @@ void Following::send_reply(bool is_verified) {
   reply.set_applied_index(context_.get_applied_position().index);
   reply.set_is_verified(is_verified);
   reply.set_is_stopping(context_.is_stopping());
+  reply.set_awaits_repair(context_.awaits_repair());
 }
 
 void Following::reject_request(const proto::RaftAppendRequest& request) {

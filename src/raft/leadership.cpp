@@ -218,6 +218,22 @@ std::optional<ServerId> Leadership::find_successor() const {
   return std::nullopt;
 }
 
+bool Leadership::removes_repair_source(const proto::ShardMembership& next) const {
+  bool awaits_repair = context_.awaits_repair();
+  bool removes_source = false;
+  for (const auto& [peer_id, follower] : followers_) {
+    if (contains_server(next.voter_ids(), peer_id)) {
+      awaits_repair = awaits_repair || (follower.is_responsive() && follower.awaits_repair());
+    } else if (context_.is_voter(peer_id)) {
+      removes_source = !follower.get_minimum_snapshot_index();
+    }
+  }
+  if (awaits_repair && removes_source) {
+    PROBE("raft.removal_awaits_repair");
+  }
+  return awaits_repair && removes_source;
+}
+
 // Until an entry of this term is committed, a pending membership of an earlier term could still
 // elect a leader, with a majority that is disjoint from one of the next membership.
 void Leadership::change_membership() {
@@ -240,7 +256,7 @@ void Leadership::change_membership() {
     next = plan_next_membership(membership, context_.get_placement(), context_.get_server_id(),
                                 healthy_ids);
   }
-  if (!next) {
+  if (!next || removes_repair_source(*next)) {
     return;
   }
   PROBE("raft.membership_changed");

@@ -66,6 +66,8 @@ class Leadership {
   // The members that answer, are verified, and have synced and applied the entry at `index`.
   [[nodiscard]] std::vector<ServerId> list_caught_up_member_ids(uint64_t index) const;
   [[nodiscard]] std::optional<ServerId> find_successor() const;
+  // Whether `next` removes a voter that may supply the damaged keys of a remaining one.
+  [[nodiscard]] bool removes_repair_source(const proto::ShardMembership& next) const;
   void change_membership();
   void update_followers();
 

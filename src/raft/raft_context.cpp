@@ -100,6 +100,7 @@ void RaftContext::set_applied_position(std::optional<LogPosition> position) {
     options_.on_store_filled();
   }
   applied_position_ = position;
+  awaits_repair_ = awaits_repair_ || !position;
   raise_commit_index(get_applied_position().index);
   // The log may now discard the applied entries.
   adopt_committed_membership(get_committed_membership());

@@ -105,6 +105,10 @@ class RaftContext {
            !has_usable_store();
   }
 
+  // Whether the store has damaged keys that a peer may supply, or is a copy that may have some.
+  void set_awaits_repair(bool awaits_repair) { awaits_repair_ = awaits_repair; }
+  [[nodiscard]] bool awaits_repair() const { return awaits_repair_; }
+
   // While the store is backlogged, a follower acknowledges no further entry, which bounds its log.
   void set_store_backlogged(bool is_backlogged) { is_store_backlogged_ = is_backlogged; }
   [[nodiscard]] bool is_store_backlogged() const { return is_store_backlogged_; }
@@ -158,6 +162,7 @@ class RaftContext {
   bool is_sync_stalled_ = false;
   bool is_placement_outdated_ = false;
   bool is_store_backlogged_ = false;
+  bool awaits_repair_ = false;
   RaftEffects effects_;
 };
 

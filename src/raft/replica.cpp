@@ -126,6 +126,8 @@ class RaftReplica final : public Replica {
     schedule_processing();
   }
 
+  [[nodiscard]] bool has_stalled_disk() const override { return context_.has_stalled_disk(); }
+
   [[nodiscard]] bool is_transferring_leadership() const override {
     return core_.get_leadership() != nullptr && core_.get_leadership()->is_transferring();
   }

@@ -88,6 +88,8 @@ class Replica {
   // It still campaigns if no other member leads.
   virtual void set_placement_outdated(bool is_outdated) = 0;
   [[nodiscard]] virtual bool is_transferring_leadership() const = 0;
+  // Whether a sync or a write of the store has not finished for 10 s.
+  [[nodiscard]] virtual bool has_stalled_disk() const = 0;
 
   // Sets the fields that describe the replication.
   [[nodiscard]] virtual proto::ShardReport make_report() const = 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "base/probe.h"
 #include "storage/damage_registry.h"
@@ -132,8 +133,15 @@ proto::StoreHealth StoreMaintenance::get_health() const {
 
 void StoreMaintenance::report_impairment() {
   const storage::DamageRegistry& damage = store_.get_damage();
-  const bool has_wide_interval = !std::ranges::all_of(damage.get_intervals()->list_intervals(),
-                                                      &storage::KeyInterval::is_single_key);
+  const std::vector<storage::KeyInterval> intervals = damage.get_intervals()->list_intervals();
+  context_.set_awaits_repair(
+      !context_.has_usable_store() ||
+      std::ranges::any_of(intervals, [&](const storage::KeyInterval& interval) {
+        return !damage.is_unrepairable(interval) &&
+               (interval.is_single_key() || !damage.needs_replacement());
+      }));
+  const bool has_wide_interval =
+      !std::ranges::all_of(intervals, &storage::KeyInterval::is_single_key);
   wide_interval_tick_count_ = has_wide_interval ? wide_interval_tick_count_ + 1 : 0;
   context_.set_store_impaired(wide_interval_tick_count_ > kMaxIntervalRepairTicks ||
                               damage.needs_replacement() || damage.lacks_required_key() ||

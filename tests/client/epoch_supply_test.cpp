@@ -90,6 +90,16 @@ TEST_F(EpochSupply, ContinuesWithANewLeader) {
   expect_no_loss();
 }
 
+TEST_F(EpochSupply, IsAwaitedThroughoutASecondCut) {
+  write_during_cut();
+  reconnect_only_edges();
+  cluster_.run_for(5s);
+  cluster_.cut_site(0);
+  cluster_.run_for(120s);
+  cluster_.heal_all_cuts();
+  expect_no_loss();
+}
+
 TEST_F(EpochSupply, IsNotAwaitedFromAClientThatHasCrashed) {
   write_during_cut();
   writer_.crash_client();

@@ -258,6 +258,34 @@ TEST_F(RaftDamageDuringCopy, ShardContinuesOnceThatMemberIsDeclaredLost) {
   EXPECT_TRUE(group.commit_batches(1));
 }
 
+TEST_F(RaftDamage, VoterStaysUntilTheRemainingOnesAreRepaired) {
+  // Only member 2 has the keys, and it supplies them late.
+  bool is_supplying = false;
+  group.set_message_filter([&](ServerId, proto::RaftMessage& message) {
+    return is_supplying || message.sender_id() != 2 || !message.has_repair_reply();
+  });
+  group.move_replicas({0, 1, 3});
+  ASSERT_TRUE(group.get_world().run_until(
+      [&] { return group.get_replica(0).get_committed_membership().voter_ids_size() == 4; }));
+  for (const ServerId member_id : {0, 1, 3}) {
+    group.get_store(member_id).get_damage().add_interval({keys[0], keys[2]});
+  }
+  group.get_world().run_for(60s);
+  ASSERT_FALSE(group.is_spare(2));
+
+  is_supplying = true;
+  ASSERT_TRUE(group.wait_for_placement());
+  EXPECT_TRUE(group.wait_for_convergence());
+}
+
+TEST_F(RaftDamage, DamageOfAllMembersDoesNotPreventAMove) {
+  for (const ServerId member_id : {0, 1, 2}) {
+    group.get_store(member_id).get_damage().add_interval({keys[0], keys[2]});
+  }
+  group.move_replicas({0, 1, 3});
+  EXPECT_TRUE(group.wait_for_placement());
+}
+
 TEST_F(RaftDamage, ScrubKeepsItsRate) {
   const auto get_health = [&] { return group.get_replica(1).get_store_health(); };
   ASSERT_TRUE(group.get_world().run_until([&] { return !get_health().is_scrubbing(); }));

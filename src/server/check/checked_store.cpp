@@ -39,8 +39,12 @@ class CheckedStore::Check {
     stop_source_.request_stop();
     const std::scoped_lock lock(scan_->mutex);
     scan_->snapshot.reset();
-    for (const auto& [request, requester] : requests_) {
-      requester.send_failure({std::errc::timed_out, "the replica has not reached the check"});
+    fail_requests({std::errc::timed_out, "the replica has not reached the check"});
+  }
+
+  void fail_requests(const Error& error) {
+    for (const auto& [request, requester] : std::exchange(requests_, {})) {
+      requester.send_failure(error);
     }
   }
 
@@ -186,6 +190,12 @@ void CheckedStore::start_marked_checks() {
 void CheckedStore::release_idle_snapshots() {
   for (const auto& [check_id, check] : checks_) {
     check->release_idle_snapshot();
+  }
+}
+
+void CheckedStore::fail_waiting_requests(const Error& error) {
+  for (const auto& [check_id, check] : checks_) {
+    check->fail_requests(error);
   }
 }
 

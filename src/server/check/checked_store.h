@@ -30,6 +30,8 @@ class CheckedStore final : public storage::KeyValueStore {
   void start_marked_checks();
   // Lets the store collect garbage. A check that still needs one of the snapshots starts again.
   void release_idle_snapshots();
+  // The scans continue.
+  void fail_waiting_requests(const Error& error);
 
   void apply_batch(const proto::WriteBatch& batch) override;
   void flush_batches() override { store_.flush_batches(); }

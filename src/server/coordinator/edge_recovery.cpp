@@ -103,6 +103,14 @@ bool EdgeRecovery::is_client_expected() const {
              edges_, [=](const Edge& edge) { return edge.writer_sequence > committed_sequence; });
 }
 
+bool EdgeRecovery::is_majority_answering() const {
+  const TimePoint now = session_.leader.get_runtime().get_time();
+  const size_t count = std::ranges::count_if(edges_, [now](const Edge& edge) {
+    return edge.answer && now - edge.reply_time < kUnreachableTimeout;
+  });
+  return 2 * count >= edges_.size();
+}
+
 void EdgeRecovery::wait_for_client() {
   PROBE("coordinator.recovery_awaits_client");
   has_lacked_epochs_ = true;
@@ -112,9 +120,13 @@ void EdgeRecovery::wait_for_client() {
     return;
   }
   client_timer_.start_once(kClientPollInterval, [this] {
-    for (size_t index = 0; !client_sequence_ && index < edges_.size(); ++index) {
-      if (const Edge& edge = edges_[index];
-          edge.writer_sequence > session_.get_committed_sequence() && !edge.link->is_waiting()) {
+    // The client's silence proves nothing while its office is cut off.
+    if (wait_start_time_ && !is_majority_answering()) {
+      PROBE("coordinator.client_timeout_restarted");
+      wait_start_time_ = session_.leader.get_runtime().get_time();
+    }
+    for (size_t index = 0; index < edges_.size(); ++index) {
+      if (!edges_[index].link->is_waiting()) {
         send_request(index);
       }
     }
@@ -193,6 +205,7 @@ void EdgeRecovery::handle_reply(size_t edge_index, Sequence after_sequence,
   Edge& edge = edges_[edge_index];
   edge.answer.emplace(edge.link->get_credential_id(), reply);
   edge.writer_sequence = reply.writer_sequence();
+  edge.reply_time = session_.leader.get_runtime().get_time();
   const bool has_foreign_log =
       reply.has_history_position() &&
       !contains_history_position(session_.leader.get_records(), reply.history_position());

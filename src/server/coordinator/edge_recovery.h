@@ -48,6 +48,7 @@ class EdgeRecovery {
     std::optional<EdgeAnswer> answer;  // The latest. The edge has fenced the session.
     bool is_exhausted = false;         // It has no epoch after the watermark.
     Sequence writer_sequence = 0;      // See EdgeRecoverReply.
+    TimePoint reply_time;
   };
 
   [[nodiscard]] std::unique_ptr<EdgeLink> make_link(size_t edge_index) const;
@@ -61,6 +62,7 @@ class EdgeRecovery {
   [[nodiscard]] bool is_credential_revoked() const;
   // Whether the client may still send an epoch after the watermark.
   [[nodiscard]] bool is_client_expected() const;
+  [[nodiscard]] bool is_majority_answering() const;
   void wait_for_client();
   void start_unreachable_timer();
   void continue_recovery();
@@ -83,8 +85,9 @@ class EdgeRecovery {
   bool has_lacked_epochs_ = false;  // The edges were unreachable, or exhausted before the client.
   std::optional<Sequence> client_sequence_;  // RenewSessionRequest.last_returned_sequence.
   TimePoint renewal_time_;
-  Sequence supplied_sequence_ = 0;            // The client has sent the epochs up to here.
-  std::optional<TimePoint> wait_start_time_;  // Of wait_for_client, since the latest commit.
+  Sequence supplied_sequence_ = 0;  // The client has sent the epochs up to here.
+  std::optional<TimePoint>
+      wait_start_time_;  // Of wait_for_client, since the latest commit or network partition.
   Timer client_timer_{session_.leader.get_runtime()};
   Timer unreachable_timer_;
   Timer reconnect_timer_{session_.leader.get_runtime()};

@@ -226,6 +226,10 @@ class RoutingShardNode final : public ShardNode {
   }
 
   void poll_disk_headroom() {
+    // A scan has no timeout, because it takes time in proportion to the store.
+    if (replica_->has_stalled_disk()) {
+      store_.fail_waiting_requests({std::errc::timed_out, "its disk has stalled"});
+    }
     const uint64_t headroom_bytes = options_.get_disk_headroom_bytes();
     const bool is_freeing = options_.is_freeing_disk_space && options_.is_freeing_disk_space();
     if (is_freeing) {
