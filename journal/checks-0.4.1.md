@@ -83,7 +83,6 @@ No tester has tried the changes of replica health (df92d60a to 3216ceca). pjdfst
 - A descriptor of a directory that was just removed gives `ESTALE` after `suspend`. By the code, `umount` during a suspension keeps its retentions for 7 days (bugs 3421 and 3422).
 - A `POSIX_FADV_WILLNEED` of a file that is open with `O_RDWR` stalls other writers while its caller computes.
 - `test_call_with_a_relay_waits_for_the_save[umount]` fails while another namespace has a copy of its mount, probably by bug 3019.
-- The stage `kernels` has never passed as a whole: its one run exceeded 900 s, with errors in set-ups. Its scripts passed one by one.
 
 ## Runs of test.sh
 

@@ -37,4 +37,4 @@ seeds of the kernel model have a limit of four requests.
 ## Cost
 
 Each page job of a reserved file has one more step on another thread. A mount needs fusectl, which every build of FUSE has.
-With `sync=ignore` the kernel sends no DESTROY, so a plain umount(2) still aborts the queued write-backs.
+[Bug 3462](bug-3462-umount-with-sync-ignore-loses-store.md) remains with `sync=ignore`.

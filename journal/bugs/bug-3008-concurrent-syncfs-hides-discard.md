@@ -25,5 +25,4 @@ So before the relay fails a write, the daemon maps a file without a name (`Error
 
 ## Cost
 
-A descriptor from before the `recover` gets `EIO` from one more `syncfs`. Concurrent callers that share one descriptor also share
-that error, as on ext4.
+A descriptor from before the `recover` gets `EIO` from one more `syncfs`. [Bug 3463](bug-3463-shared-descriptor-hides-discard.md) remains.

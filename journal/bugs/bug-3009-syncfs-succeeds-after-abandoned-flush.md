@@ -30,5 +30,4 @@ fails it, and the holder answers only after that.
 
 The kernel logs the failed periodic writes of the device until the dead mount is removed. The connection always has one waiting request.
 
-By the source, two cases remain. If the holder is killed too, each descriptor gets the error only once. On Linux 6.16 and 6.17 a sync
-would wait for the unanswered write-back, so there is none, and callers that wait for the same write at the daemon's death share one error.
+[Bug 3464](bug-3464-syncfs-succeeds-after-holder-death.md) remains. The fix caused [bug 3460](bug-3460-write-back-deadlocks-new-mount.md).

@@ -22,5 +22,4 @@ On those kernels, the daemon drops the name only once the servers report the fil
 
 ## Cost
 
-Before Linux 6.18, the space of a file that another mount has removed is freed up to 2 s later. Above the memory limit, such a link can still say
-`(deleted)`: no request shows an `O_PATH` descriptor, or a program that runs from a mount without OPEN requests.
+Before Linux 6.18, the space of a file that another mount has removed is freed up to 2 s later. [Bug 3465](bug-3465-memory-limit-marks-file-as-deleted.md) remains.

@@ -29,5 +29,4 @@ A fill of one page can be such a request, whose failure would reach its caller. 
 
 A prefetch of more than 1,024 outstanding ranges is incomplete, even on a healthy mount.
 
-A thread that sleeps in `fuse_read_folio` keeps its earlier read-aheads of one page, because nothing tells which fill it waits for. Such
-threads could still take all slots, but only if none of them ever waits for a slot or a page.
+[Bug 3467](bug-3467-faulting-prefetchers-block-other-files.md) remains.

@@ -24,4 +24,4 @@ It first reads `/proc/locks`, and drops the pages of a file with a lease instead
 
 Each local write-back of a file reads `/proc/locks`, which can wait for an RCU grace period (22 to 43 ms in three reads on an overloaded machine).
 The `fdinfo` of the only descriptor would be faster; that was not built. A file with a lease keeps bug 3011.
-An `F_SETLEASE` between that read and the daemon's close can still be broken, or fail with `EAGAIN`.
+[Bug 3468](bug-3468-directory-fsync-races-with-file-lease.md) remains.

@@ -1,6 +1,6 @@
 # Bug 3313: On 6.1, a plain `read` of a file of mode `a+` succeeds without filling its buffer if another thread forks
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), in 0.4.0.
 
@@ -11,6 +11,18 @@ Found by an independent tester (a model), in 0.4.0.
 - **Promise.** "calls behave as on ext4", "a call sees each completed change". Known issues 11 and 584 concern only buffers in shared file mappings; this one is anonymous private memory.
 - **Cause** (kernel part from memory). `choose_open_mode` makes that mode direct. 6.1's `fuse_get_user_pages` takes references, not pins, so after the fork the store copies the page, and the reply fills the old one. open(2) forbids that only for O_DIRECT, which the program has not asked for.
 - **Fix idea.** Before the kernel pins (6.12 does), do not make readable descriptors direct, or copy the data with `copy_to_mapping` for private buffers too. 3037 has the same origin.
+
+## Fix
+
+Before Linux 6.12, the daemon copies the data to the private memory of a synchronous reader, and then replies. A `fork` before that copy has already
+given the parent its new page. After it, both pages have the data.
+
+## Cost
+
+On those kernels, each read through an `a+` descriptor has one more copy. The daemon checks just before it that the thread still sleeps in that call.
+If the mount is aborted, or fails the request, in the microseconds between the two, the copy can follow the failed `read`.
+
+[Bug 3466](bug-3466-asynchronous-read-beside-fork.md) remains.
 
 ## Failed attempt
 

@@ -1,11 +1,13 @@
 """With the relay, a sync never waits for itself, and succeeds only if everything is saved."""
 
 import errno
+import mmap
 import os
 import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -65,6 +67,23 @@ def test_concurrent_syncs_return(start_cluster, open_descriptors):
         list(executor.map(create_and_sync, open_descriptors(mount, CALLER_COUNT)))
     backlog = cluster.get_status(0)["backlog"]
     assert backlog["saved_sequence"] == backlog["accepted_sequence"]
+
+
+@pytest.mark.skipif(
+    tuple(map(int, os.uname().release.split(".")[:2])) < (6, 16),
+    reason="this kernel starts each write-back before it writes the device",
+)
+def test_write_of_the_device_saves_dirty_pages(start_cluster):
+    cluster = start_cluster(**RELAY_CLUSTER | {"mounts": 2, "lease": "6s"})
+    first, second = (mount / "file" for mount in cluster.mounts)
+    first.write_bytes(b"old")
+    with open(find_block_device(cluster.mounts[0]), "rb") as device:
+        # Closing fails once the mount is dead.
+        with suppress(OSError), first.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = b"new"
+            os.fsync(device)
+            cluster.kill_node("mount-0")
+    assert second.read_bytes() == b"new"
 
 
 def test_each_waiting_syncfs_reports_a_discard_until_recover(start_cluster, open_descriptors):

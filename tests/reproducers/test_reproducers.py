@@ -23,7 +23,7 @@ def get_local_state(state):
     is_for_guest = state.startswith(("guest", "linux-"))
     if GUEST_KERNEL is None:
         return None if is_for_guest else state
-    return {"guest": "fixed", f"linux-{GUEST_KERNEL}": "open"}.get(state)
+    return {"guest": "fixed", "linux-all": "open", f"linux-{GUEST_KERNEL}": "open"}.get(state)
 
 
 def list_cases():
@@ -36,8 +36,6 @@ def list_cases():
                 raises=BugReproduced, strict=state == "open", reason=f"bug {number}"
             )
             marks = [] if state == "fixed" else [xfail]
-            if GUEST_KERNEL and "os.sync()" in (DIRECTORY / arguments[0]).read_text():
-                marks.append(pytest.mark.calls_sync)
             name = "".join([Path(arguments[0]).stem, *arguments[1:]])
             cases.append(pytest.param(arguments, marks=marks, id=f"bug{number:0>3}-{name}"))
     return cases

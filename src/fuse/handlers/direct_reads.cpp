@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -20,6 +21,7 @@ struct DirectRead {
   InodeId source_id = 0;
   uint64_t offset = 0;
   std::string data;
+  bool fills_private_buffers = false;
   bool is_inspected = false;
   bool is_caller_running = false;
   std::vector<MappedBuffer> buffers;  // Those on this mount that have yet to receive their data.
@@ -61,10 +63,17 @@ void store_next_buffer(fuse_req_t handle, const DirectReadPointer& read) {
 
 // Runs outside the lock of the handlers. Also fills the buffers that belong to other mounts.
 void inspect_reader(const DirectReadPointer& read, pid_t thread_id, dev_t device_number) {
-  const auto buffers = find_mapped_buffers(thread_id, device_number, read->source_id,
-                                           {read->offset, read->offset + read->data.size()});
-  read->is_caller_running = !buffers;
-  for (const MappedBuffer& buffer : buffers.value_or(std::vector<MappedBuffer>())) {
+  const std::optional<ReadBuffers> buffers = find_read_buffers(
+      thread_id, device_number, read->source_id, {read->offset, read->offset + read->data.size()});
+  const Result<bool> is_asleep = buffers && read->fills_private_buffers
+                                     ? copy_to_private_buffers(thread_id, *buffers, read->data)
+                                     : buffers.has_value();
+  read->is_caller_running = is_asleep && !*is_asleep;
+  read->copy_result = is_asleep.map([](bool) {});
+  if (!buffers || !is_asleep.value_or(false)) {
+    return;
+  }
+  for (const MappedBuffer& buffer : buffers->mapped_parts) {
     if (buffer.device_number == device_number) {
       read->buffers.push_back(buffer);
     } else if (read->copy_result) {
@@ -92,15 +101,20 @@ Result<void> find_buffers(const DirectReadPointer& read, FuseRequest& request,
 
 }  // namespace
 
-void reply_to_direct_read(const FuseRequest& request, std::string data) {
+// If the kernel has not pinned the buffer, a fork and a store of another thread replace its page,
+// and the reply fills the old one. A copy before the reply reaches the current page. Only O_DIRECT
+// forbids such a fork.
+void reply_to_direct_read(const FuseRequest& request, const OpenMode& mode, std::string data) {
   if (data.empty()) {
     fuse_reply_buf(request.handle, data.data(), data.size());
     return;
   }
-  start_step(
-      request.handle,
-      std::bind_front(find_buffers, std::make_shared<DirectRead>(DirectRead{
-                                        request.file_id, request.range.begin, std::move(data)})));
+  const bool fills_private_buffers =
+      mode.is_direct && !get_adapter(request.handle).get_channel().has_pinned_read_buffers();
+  start_step(request.handle,
+             std::bind_front(find_buffers, std::make_shared<DirectRead>(DirectRead{
+                                               request.file_id, request.range.begin,
+                                               std::move(data), fills_private_buffers})));
 }
 
 }  // namespace epochfs::fuse

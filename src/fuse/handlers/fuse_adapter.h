@@ -16,6 +16,7 @@
 #include "fuse/transport/fuse_channel.h"
 #include "fuse/transport/libfuse.h"
 #include "fuse/transport/page_expiry.h"
+#include "model/range_map.h"
 
 namespace epochfs::fuse {
 
@@ -43,6 +44,7 @@ struct OpenFile {
   pid_t user_thread_id = 0;  // The last of its callers that is known to be no io_uring worker.
   // The offset of its descriptor after its last append, if that had an outdated size.
   std::optional<uint64_t> wrong_offset;
+  RangeMap<bool> io_uring_ranges;  // By inode and offset; see record_io_uring_write.
 };
 
 // The state that the request handlers share, and the steps that they have in common. Follows the

@@ -6,6 +6,8 @@
 #include <chrono>
 #include <utility>
 
+#include "model/range_map.h"
+
 namespace epochfs::fuse {
 namespace {
 
@@ -69,8 +71,8 @@ RelayDevice::SaveResult SyncRelay::save_changes() {
   return result;
 }
 
-// The caller has started the write-back of its mapped pages. The kernel's periodic write of the
-// device has no caller.
+// An older kernel has started the write-back of the caller's mapped pages. Its periodic write of
+// the device has no caller.
 void SyncRelay::start_save() {
   if (is_stopped_) {
     finish_save(RelayDevice::SaveResult::kStopped);
@@ -83,8 +85,14 @@ void SyncRelay::start_save() {
       finish_save(result ? RelayDevice::SaveResult::kSaved : RelayDevice::SaveResult::kFailed);
     }
   });
-  adapter_->get_coherence().get_pages().run_after_started_write_backs(lifetime_.guard_callback(
-      [this, save_mutations] { adapter_->get_client().run_operation(save_mutations); }));
+  const Task run_save = lifetime_.guard_callback(
+      [this, save_mutations] { adapter_->get_client().run_operation(save_mutations); });
+  PageCoherence& pages = adapter_->get_coherence().get_pages();
+  if (adapter_->get_channel().may_sync_skip_pages()) {
+    pages.run_after_write_back(kAllKeys, run_save, /*locked_id=*/0);
+  } else {
+    pages.run_after_started_write_backs(run_save);
+  }
 }
 
 void SyncRelay::finish_save(RelayDevice::SaveResult result) {

@@ -10,7 +10,9 @@
 #include <array>
 #include <optional>
 #include <string>
+#include <utility>
 
+#include "fuse/coherence/page_ranges.h"
 #include "fuse/process/call_registers.h"
 #include "fuse/process/process_memory.h"
 #include "fuse/transport/thread_state.h"
@@ -75,18 +77,30 @@ bool is_in_mount_table(pid_t thread_id, dev_t device_number) {
   });
 }
 
+Result<void> make_store_error(pid_t thread_id, uint64_t address) {
+  return make_error(std::errc::bad_address, "cannot store to address={:#x} of thread_id={}",
+                    address, thread_id);
+}
+
+Result<void> write_memory(pid_t thread_id, uint64_t address, std::string_view data) {
+  const iovec local{const_cast<char*>(data.data()), data.size()};
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  const iovec remote{reinterpret_cast<void*>(address), data.size()};
+  return std::cmp_equal(process_vm_writev(thread_id, &local, 1, &remote, 1, 0), data.size())
+             ? Result<void>()
+             : make_store_error(thread_id, address);
+}
+
 }  // namespace
 
-std::optional<std::vector<MappedBuffer>> find_mapped_buffers(pid_t thread_id, dev_t device_number,
-                                                             InodeId source_id,
-                                                             const ByteRange& range) {
-  const std::string text = read_system_call(thread_id).registers;
-  if (text == kRunningCallText) {
+std::optional<ReadBuffers> find_read_buffers(pid_t thread_id, dev_t device_number,
+                                             InodeId source_id, const ByteRange& range) {
+  ReadBuffers parts{.registers = read_system_call(thread_id).registers};
+  if (parts.registers == kRunningCallText) {
     return std::nullopt;
   }
-  std::vector<MappedBuffer> parts;
-  const std::optional<ReadCall> read =
-      parse_read(thread_id, parse_call_registers(text).value_or(CallRegisters{.number = -1}));
+  const std::optional<ReadCall> read = parse_read(
+      thread_id, parse_call_registers(parts.registers).value_or(CallRegisters{.number = -1}));
   if (!read || read_descriptor_field(thread_id, read->descriptor, "ino:") != source_id) {
     return parts;
   }
@@ -102,21 +116,43 @@ std::optional<std::vector<MappedBuffer>> find_mapped_buffers(pid_t thread_id, de
     const auto get_source_offset = [&](uint64_t address) {
       return offset + (std::clamp(address, buffer.begin, buffer.end) - buffer.begin);
     };
+    std::vector<ByteRange> private_ranges{range};
+    subtract_range(private_ranges, {0, offset});
+    subtract_range(private_ranges, {get_source_offset(buffer.end), UINT64_MAX});
     for (const MemoryMapping& mapping : list_shared_writable_mappings(thread_id, buffer)) {
       const uint64_t begin = std::max(range.begin, get_source_offset(mapping.addresses.begin));
       const uint64_t end = std::min(range.end, get_source_offset(mapping.addresses.end));
+      if (begin < end) {
+        subtract_range(private_ranges, {begin, end});
+      }
       if (begin < end && (mapping.device_number == device_number ||
                           is_in_mount_table(getpid(), mapping.device_number) ||
                           is_in_mount_table(thread_id, mapping.device_number))) {
         const uint64_t address = buffer.begin + (begin - offset);
-        parts.push_back({mapping.device_number, mapping.inode_number,
-                         mapping.file_offset + (address - mapping.addresses.begin), address,
-                         begin - range.begin, end - begin});
+        parts.mapped_parts.push_back({mapping.device_number, mapping.inode_number,
+                                      mapping.file_offset + (address - mapping.addresses.begin),
+                                      address, begin - range.begin, end - begin});
       }
+    }
+    for (const auto& [begin, end] : private_ranges) {
+      parts.private_parts.push_back(
+          {{buffer.begin + (begin - offset), buffer.begin + (end - offset)}, begin - range.begin});
     }
     offset += buffer.end - buffer.begin;
   }
   return parts;
+}
+
+Result<bool> copy_to_private_buffers(pid_t thread_id, const ReadBuffers& buffers,
+                                     std::string_view data) {
+  for (const auto& [addresses, data_offset] : buffers.private_parts) {
+    if (read_call_text(thread_id) != buffers.registers) {
+      return false;
+    }
+    RETURN_IF_ERROR(write_memory(thread_id, addresses.begin,
+                                 data.substr(data_offset, addresses.end - addresses.begin)));
+  }
+  return true;
 }
 
 // The copy pins each page too, so only a later read shows whether the file has kept it.
@@ -124,14 +160,9 @@ Result<void> copy_to_mapping(pid_t thread_id, uint64_t address, std::string_view
   const uint64_t page_bytes = getpagesize();
   while (!data.empty()) {
     const std::string_view part = data.substr(0, page_bytes - (address % page_bytes));
-    const iovec local{const_cast<char*>(part.data()), part.size()};
-    // NOLINTNEXTLINE(performance-no-int-to-ptr)
-    const iovec remote{reinterpret_cast<void*>(address), part.size()};
     for (int count = 0; read_memory(thread_id, {address, address + part.size()}) != part; ++count) {
-      if (count == kMaxCopyCount || process_vm_writev(thread_id, &local, 1, &remote, 1, 0) < 0) {
-        return make_error(std::errc::bad_address, "cannot store to address={:#x} of thread_id={}",
-                          address, thread_id);
-      }
+      RETURN_IF_ERROR(count == kMaxCopyCount ? make_store_error(thread_id, address)
+                                             : write_memory(thread_id, address, part));
     }
     address += part.size();
     data.remove_prefix(part.size());

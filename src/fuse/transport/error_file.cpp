@@ -35,8 +35,10 @@ bool is_page_clean(const FileDescriptor& file) {
 }
 
 // A fault or munmap that waited for a request would hold the lock of the daemon's address space.
-// So the page is read first, and `write_back` must leave it clean.
+// So the page is read first, and `write_back` must leave it clean. The kernel can also start a
+// write-back during the store, which then waits for it. The store repeats until `is_stored`.
 FileDescriptor store_to_page(const MountLocator& locator, uint64_t node_id,
+                             absl::FunctionRef<bool()> is_stored,
                              absl::FunctionRef<void(const FileDescriptor&)> write_back) {
   FileDescriptor file = locator.open_file(node_id, node_id, O_RDWR);
   char byte = 0;
@@ -44,7 +46,9 @@ FileDescriptor store_to_page(const MountLocator& locator, uint64_t node_id,
                          ? mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0)
                          : MAP_FAILED;
   if (page != MAP_FAILED) {
-    madvise(page, 1, MADV_POPULATE_WRITE);  // A store would raise SIGBUS after an abort.
+    do {
+      madvise(page, 1, MADV_POPULATE_WRITE);  // A store would raise SIGBUS after an abort.
+    } while (!is_stored());
     write_back(file);
     munmap(page, 1);
   }
@@ -87,6 +91,7 @@ bool ErrorFile::try_to_serve_request(const char* request, std::string& replies) 
       } else if (is_deferring_) {
         deferred_request_id_ = header.unique;
       } else {
+        has_answered_write_ = true;
         send_reply(0, get_struct_bytes(fuse_write_out{.size = 1}));
       }
       break;
@@ -101,27 +106,34 @@ bool ErrorFile::try_to_serve_request(const char* request, std::string& replies) 
 }
 
 FileDescriptor ErrorFile::set_error(const MountLocator& locator) {
-  return store_to_page(locator, kFailingNodeId,
-                       [](const FileDescriptor& file) { fsync(file.get()); });
+  return store_to_page(
+      locator, kFailingNodeId, [] { return true; },
+      [](const FileDescriptor& file) { fsync(file.get()); });
 }
 
 FileDescriptor ErrorFile::set_error_at_abort(
     const MountLocator& locator, absl::FunctionRef<void(std::string_view)> write_reply) {
-  return store_to_page(locator, kDeferringNodeId, [&](const FileDescriptor& file) {
-    sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
-    if (is_page_clean(file)) {
-      return;
-    }
-    {
-      const MutexLock lock(mutex_);
-      is_deferring_ = false;
-      if (deferred_request_id_ != 0) {
-        write_reply(
-            make_reply(deferred_request_id_, 0, get_struct_bytes(fuse_write_out{.size = 1})));
-      }
-    }
-    fsync(file.get());
-  });
+  const auto try_to_start_deferring = [this] {
+    const MutexLock lock(mutex_);
+    is_deferring_ = !std::exchange(has_answered_write_, false);
+    return is_deferring_;
+  };
+  return store_to_page(
+      locator, kDeferringNodeId, try_to_start_deferring, [&](const FileDescriptor& file) {
+        sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+        if (is_page_clean(file)) {
+          return;
+        }
+        {
+          const MutexLock lock(mutex_);
+          is_deferring_ = false;
+          if (deferred_request_id_ != 0) {
+            write_reply(
+                make_reply(deferred_request_id_, 0, get_struct_bytes(fuse_write_out{.size = 1})));
+          }
+        }
+        fsync(file.get());
+      });
 }
 
 }  // namespace epochfs::fuse

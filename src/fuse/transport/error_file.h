@@ -34,7 +34,8 @@ class ErrorFile {
 
  private:
   Mutex mutex_;
-  bool is_deferring_ ABSL_GUARDED_BY(mutex_) = true;
+  bool is_deferring_ ABSL_GUARDED_BY(mutex_) = false;
+  bool has_answered_write_ ABSL_GUARDED_BY(mutex_) = false;  // So the page may be clean again.
   uint64_t deferred_request_id_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 

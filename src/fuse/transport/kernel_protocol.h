@@ -23,7 +23,7 @@ namespace epochfs::fuse {
 // Holds the largest WRITE that libfuse negotiates.
 inline constexpr size_t kRequestBufferBytes = kMiB + 4 * kKiB;
 
-// The handle of the daemon's own OPEN, and of an FSYNCDIR that stands for a SYNCFS or DESTROY.
+// The handle of the daemon's own OPEN, and of an FSYNCDIR that stands for an unmount.
 inline constexpr uint64_t kDaemonFileHandle = UINT64_MAX;
 
 // A file without a name, whose FLUSH stands for an unmount. No cluster has this many shards.

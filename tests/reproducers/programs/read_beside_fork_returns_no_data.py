@@ -4,20 +4,29 @@ Trigger: no fault. One thread reads a file through O_RDWR | O_APPEND, without O_
 waits for the server, another thread calls fork, and then changes a variable outside the buffer but
 in its page, as happens on a heap.
 Expected: the buffer has the content of the file.
+With --io-uring, the thread reads through io_uring.
 Control: the descriptor lacks O_APPEND.
 """
 
 import mmap
 import os
+import sys
 import threading
 
 from support.cluster import start_cluster
 from support.files import PAGE_BYTES, write_file
+from support.io_uring import Ring
 from support.processes import read_kernel_stack, require_within
 from support.runner import IS_CONTROL, run_reproducer
 
 CONTENT = b"saved record\n" * 100
 BUFFER_OFFSET = 64
+
+
+def read_into_buffer(descriptor, buffer):
+    if "--io-uring" in sys.argv:
+        return Ring(4).read_data(descriptor, buffer)
+    return os.readv(descriptor, [buffer])
 
 
 def run_case():
@@ -29,7 +38,9 @@ def run_case():
         heap = memoryview(mmap.mmap(-1, PAGE_BYTES, flags=mmap.MAP_PRIVATE))
         buffer = heap[BUFFER_OFFSET:]
         results = []
-        reader = threading.Thread(target=lambda: results.append(os.readv(descriptor, [buffer])))
+        reader = threading.Thread(
+            target=lambda: results.append(read_into_buffer(descriptor, buffer))
+        )
         reader.start()
         require_within(lambda: "fuse" in read_kernel_stack(reader.native_id), 10, "the read", 0.005)
         if os.fork() == 0:

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import subprocess
 import tempfile
 import threading
@@ -90,6 +91,11 @@ def read_status_field(pid, field_name):
 def read_kernel_stack(thread_id):
     with contextlib.suppress(OSError), open(f"/proc/{thread_id}/stack") as stack_file:
         return " < ".join(line.split()[1].split("+")[0] for line in stack_file.readlines()[:7])
+
+
+def take_cpu_priority():
+    """On one CPU, no daemon then runs until this thread sleeps. No child inherits that."""
+    os.sched_setscheduler(0, os.SCHED_FIFO | os.SCHED_RESET_ON_FORK, os.sched_param(1))
 
 
 def create_pids_cgroup():

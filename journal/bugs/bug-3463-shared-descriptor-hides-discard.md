@@ -1,0 +1,21 @@
+# Bug 3463: concurrent `syncfs` calls on one descriptor share one error
+
+Status: open.
+
+Found by a developer (a model), in the fix of [bug 3008](bug-3008-concurrent-syncfs-hides-discard.md).
+
+## Symptom
+
+On Linux 6.1 and 6.12, six processes that had inherited one descriptor waited in `syncfs` during a discard. Five succeeded.
+
+## Cause
+
+`syncfs` has two sources of errors. That of the device reaches one caller, and that of the file system reaches one caller for each open file description. ext4 has the same rule.
+
+## Why it stays
+
+All callers that wait for one write of the relay return without another request, so the daemon cannot set either error again between them.
+
+## Tests
+
+`tests/reproducers/kernels/concurrent_syncfs_hides_discard.py --shared`

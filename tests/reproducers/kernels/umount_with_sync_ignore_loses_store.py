@@ -1,0 +1,37 @@
+"""Before Linux 6.16, umount(2) of a mount with sync=ignore loses a mapped store.
+
+Trigger: a program maps a file, closes it, stores to the mapping and unmaps it. The mount is then
+unmounted with umount(2). The daemon is paused meanwhile, as on a busy machine.
+Expected: another mount reads the store, like every other change that precedes an unmount.
+With --control, the mount has the default sync mode.
+"""
+
+import ctypes
+import mmap
+import os
+import signal
+import threading
+
+from support.cluster import start_cluster
+from support.files import LIBC, read_file, write_file
+from support.runner import IS_CONTROL, run_reproducer
+
+
+def run_case():
+    options = ["--servers=1", "--shards=1", "--edges=0", "--rtt=1ms"]
+    with start_cluster(*options, "-o", f"sync={'auto' if IS_CONTROL else 'ignore'}") as cluster:
+        write_file(cluster.get_path(0, "table"), b"old")
+        descriptor = os.open(cluster.get_path(0, "table"), os.O_RDWR)
+        LIBC.mmap.restype = ctypes.c_void_p
+        protection = mmap.PROT_READ | mmap.PROT_WRITE
+        address = LIBC.mmap(None, 3, protection, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+        os.close(descriptor)
+        ctypes.memmove(address, b"new", 3)
+        cluster.send_signal("mount-0", signal.SIGSTOP)
+        threading.Timer(2, cluster.send_signal, ("mount-0", signal.SIGCONT)).start()
+        assert LIBC.munmap(ctypes.c_void_p(address), 3) == 0
+        assert LIBC.umount2(cluster.get_path(0).encode(), 0) == 0
+        return b"new", read_file(cluster.get_path(1, "table"))
+
+
+run_reproducer(run_case)
