@@ -106,15 +106,22 @@ run_stage_reproducers() {
     --override-ini junit_logging=out-err
 }
 
-# Linux lets a FUSE mount dirty about 0.15% of the memory, and some scripts need 120 MiB. A guest
-# uses only the memory that it touches.
+# Usage: start_guest VERSION SHARD
+start_guest() {
+  local report_path=$report_directory/$stage-$1-${2%/*}
+  GUEST_TIMEOUT_SECONDS=1200 scripts/run_on_kernel.sh "$1" scripts/test_in_guest.sh "$2" \
+    --junit-xml="$report_path.xml" &>"$report_path.log" &
+  guest_ids+=("$!")
+}
+
+# The periodic test keeps its CPU busy for 60 s, so its guest has fewer instructions per second.
 run_stage_kernels() {
-  local version guest_ids=() guest_id exit_status=0
+  local version index shard_count=10 guest_ids=() guest_id exit_status=0
   for version in 6.1 6.12; do
-    GUEST_CPU_COUNT=8 GUEST_MEMORY=96G GUEST_TIMEOUT_SECONDS=900 \
-      scripts/run_on_kernel.sh "$version" scripts/test_in_guest.sh "$report_directory/$stage-$version" \
-      &>"$report_directory/$stage-$version.log" &
-    guest_ids+=("$!")
+    GUEST_ICOUNT_SHIFT=2 start_guest "$version" periodic
+    for ((index = 0; index < shard_count; ++index)); do
+      start_guest "$version" "$index/$shard_count"
+    done
   done
   for guest_id in "${guest_ids[@]}"; do
     wait "$guest_id" || exit_status=1

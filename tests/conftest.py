@@ -33,6 +33,10 @@ def sort_longest_first(items):
     items.sort(key=lambda item: -group_durations[get_group_name(item)])
 
 
+def pytest_addoption(parser):
+    parser.addoption("--shard", metavar="INDEX/COUNT", help="run every COUNT-th test from INDEX on")
+
+
 @pytest.hookimpl(tryfirst=True)  # -m and xdist read the markers in this hook too.
 def pytest_collection_modifyitems(config, items):
     for item in items:
@@ -40,3 +44,6 @@ def pytest_collection_modifyitems(config, items):
             item.add_marker(pytest.mark.xdist_group(get_group_name(item)))
     if hasattr(config, "workerinput"):
         sort_longest_first(items)
+    if shard := config.getoption("shard"):
+        index, count = map(int, shard.split("/"))
+        items[:] = items[index::count]
