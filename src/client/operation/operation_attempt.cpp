@@ -224,8 +224,11 @@ tl::unexpected<Error> OperationAttempt::wait_for_retry() {
   for (const RepeatedRequest& request : state_.repeated_requests) {
     if (request.is_exact && is_denial_of(state_.lease_needs, request) &&
         !find_unleased_path_key(session_, state_.lease_needs)) {
-      return tl::unexpected(
-          translate_denial(session_, state_.lease_needs, *request.outcome->error));
+      Error denial = translate_denial(session_, state_.lease_needs, *request.outcome->error);
+      // The attempt may continue, and its further requests would be denied for these needs.
+      LeaseNeedList& needs = state_.lease_needs.needs;
+      needs.erase(std::ranges::remove(needs, false, &LeaseNeed::is_held).begin(), needs.end());
+      return tl::unexpected(std::move(denial));
     }
   }
   is_waiting_ = true;

@@ -235,7 +235,12 @@ Result<std::optional<PassedAncestor>> find_departed_object(const FuseRequest& re
   if (recalled.list_former_states(inode_id).empty()) {
     return std::nullopt;
   }
-  ASSIGN_OR_RETURN(const proto::Access* access, find_access(operation, inode_id));
+  const Result<const proto::Access*> result = operation.get_access(inode_id);
+  if (!result && result.error().code == client::kWouldBlock) {
+    return tl::unexpected(result.error());
+  }
+  const proto::Access* access = result.value_or(nullptr);
+  const bool is_unreachable = !result && result.error().code == std::errc::permission_denied;
   const auto may_have_departed = [&](const RecalledAncestors::FormerState& former) {
     // Such a request has the result that it would have had before the local change.
     const bool is_unaffected = request.kind != RequestKind::kMutation && !request.is_held &&
@@ -243,26 +248,32 @@ Result<std::optional<PassedAncestor>> find_departed_object(const FuseRequest& re
     return (!is_unaffected && (includes_orphans || !access->parent_ids().empty())) ||
            may_have_gained_access(request.caller, former.make_min_access(*access), *access);
   };
-  if (access == nullptr ||
-      std::ranges::none_of(list_states_in_lost_parents(request, inode_id, *access),
-                           may_have_departed)) {
+  if (!is_unreachable && (access == nullptr || std::ranges::none_of(list_states_in_lost_parents(
+                                                                        request, inode_id, *access),
+                                                                    may_have_departed))) {
     return std::nullopt;
   }
   recalled.track_callers(inode_id);
   if (!recalled.record_request(inode_id, get_caller_id(request), request.arrival_sequence)) {
     return std::nullopt;
   }
-  return PassedAncestor{inode_id, inode_id, /*is_target=*/true};
+  return PassedAncestor{.ancestor_id = inode_id,
+                        .directory_id = inode_id,
+                        .is_target = true,
+                        .is_unreachable = is_unreachable};
 }
 
 Result<std::vector<ClosedAncestor>> find_closed_ancestors(
     const FuseRequest& request, client::Operation& operation,
     const std::vector<PassedAncestor>& ancestors) {
   std::vector<ClosedAncestor> closed_ancestors;
-  if (ancestors.empty() || request.caller.may_search_all_directories()) {
-    return closed_ancestors;
-  }
   for (const PassedAncestor& ancestor : ancestors) {
+    if (ancestor.is_unreachable) {
+      closed_ancestors.push_back({ancestor, /*is_moved=*/true});
+    }
+    if (ancestor.is_unreachable || request.caller.may_search_all_directories()) {
+      continue;
+    }
     ASSIGN_OR_RETURN(const std::optional<ClosedAncestor> closed,
                      find_closing_change(request, operation, ancestor));
     if (closed) {

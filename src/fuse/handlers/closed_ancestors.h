@@ -15,6 +15,7 @@ struct PassedAncestor {
   InodeId directory_id = 0;
   bool is_target = false;  // Both ids are instead that of the object; see find_departed_object.
   InodeId former_parent_id = 0;  // Set once it is known to have left that directory.
+  bool is_unreachable = false;   // The servers deny that object to the credential.
 };
 
 // One whose change may have ended the caller's right to pass it.
@@ -30,7 +31,7 @@ struct ClosedAncestor : PassedAncestor {
 [[nodiscard]] std::vector<PassedAncestor> find_unchecked_ancestors(
     const FuseRequest& request, absl::Span<const InodeId> directory_ids);
 // Returns the object of the request if the caller may have found it by a name that it has lost,
-// and since then it has moved out of the caller's reach or admits more. Without
+// and since then it has moved out of the reach of the caller or credential, or admits more. Without
 // `includes_orphans`, only the latter counts for an object without a name.
 [[nodiscard]] Result<std::optional<PassedAncestor>> find_departed_object(
     const FuseRequest& request, client::Operation& operation, InodeId inode_id,

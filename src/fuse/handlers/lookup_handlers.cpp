@@ -279,7 +279,8 @@ void handle_readlink(fuse_req_t handle, fuse_ino_t node_id) {
       get_adapter(handle).get_coherence().get_names().resolve_placeholder(node_id);
   get_adapter(handle).run_request(
       handle, [inode_id](FuseRequest& request, client::Operation& operation) -> Result<void> {
-        ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+        ASSIGN_OR_RETURN(const proto::Access* access,
+                         get_reachable_access(request, operation, inode_id));
         RETURN_IF_ERROR(recheck_object_path(request, operation, inode_id));
         fuse_reply_readlink(request.handle, access->symlink_target().c_str());
         return {};

@@ -30,6 +30,10 @@ bool is_kernel_directory(const FuseRequest& request, InodeId inode_id) {
   return inode != nullptr && inode->is_directory;
 }
 
+bool is_denied(const Result<const proto::Access*>& access) {
+  return !access && access.error().code == std::errc::permission_denied;
+}
+
 Names split_path(const std::string& path) {
   Names names = absl::StrSplit(path, '/', absl::SkipEmpty());
   std::erase(names, ".");
@@ -279,8 +283,17 @@ Result<void> recheck_creation_path(FuseRequest& request, client::Operation& oper
 // The lease can have ended since the kernel's check, even if the request has not waited here.
 Result<void> recheck_open(FuseRequest& request, client::Operation& operation, InodeId inode_id,
                           uint32_t mask) {
-  ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-  RETURN_IF_ERROR(check_changed_access(request, inode_id, *access, mask));
+  const auto recheck_path = [&]() -> Result<void> {
+    ASSIGN_OR_RETURN(const std::vector<PassedAncestor> ancestors,
+                     find_object_ancestors(request, operation, inode_id));
+    return recheck_ancestors(request, operation, ancestors);
+  };
+  const Result<const proto::Access*> access = operation.get_access(inode_id);
+  if (is_denied(access) && !get_coherence(request).get_requests().is_own_request(request)) {
+    RETURN_IF_ERROR(recheck_path());
+  }
+  RETURN_IF_ERROR(access);
+  RETURN_IF_ERROR(check_changed_access(request, inode_id, **access, mask));
   // Commands open the root to reach the daemon, which opens any mount point to reach an inode.
   if (inode_id != get_coherence(request).get_root_id() &&
       !get_adapter(request.handle)
@@ -289,9 +302,16 @@ Result<void> recheck_open(FuseRequest& request, client::Operation& operation, In
            .is_opening_mount(request.thread_id)) {
     RETURN_IF_ERROR(operation.authorize_access(inode_id, mask));
   }
-  ASSIGN_OR_RETURN(const std::vector<PassedAncestor> ancestors,
-                   find_object_ancestors(request, operation, inode_id));
-  return recheck_ancestors(request, operation, ancestors);
+  return recheck_path();
+}
+
+Result<const proto::Access*> get_reachable_access(FuseRequest& request,
+                                                  client::Operation& operation, InodeId inode_id) {
+  Result<const proto::Access*> access = operation.get_access(inode_id);
+  if (is_denied(access)) {
+    RETURN_IF_ERROR(recheck_object_path(request, operation, inode_id));
+  }
+  return access;
 }
 
 Result<void> recheck_link_paths(FuseRequest& request, client::Operation& operation,
@@ -315,7 +335,8 @@ Result<void> recheck_object_path(FuseRequest& request, client::Operation& operat
   }
   ASSIGN_OR_RETURN(std::vector<PassedAncestor> ancestors,
                    find_object_ancestors(request, operation, inode_id, returns_value));
-  if (!ancestors.empty() && !request.caller.may_search_all_directories()) {
+  if (!ancestors.empty() &&
+      (ancestors.back().is_unreachable || !request.caller.may_search_all_directories())) {
     ASSIGN_OR_RETURN(ancestors, select_ancestors_of_call(request, inode_id, std::move(ancestors)));
   }
   return recheck_ancestors(request, operation, ancestors);

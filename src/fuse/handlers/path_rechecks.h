@@ -37,6 +37,11 @@ void record_permission_step(const FuseRequest& request, const client::InodeView&
 // unlinked object counts as out of reach.
 [[nodiscard]] Result<void> recheck_object_path(FuseRequest& request, client::Operation& operation,
                                                InodeId inode_id, bool returns_value = false);
+// Like Operation::get_access. If the credential cannot reach the object, its path may now name
+// another one, so the call restarts.
+[[nodiscard]] Result<const proto::Access*> get_reachable_access(FuseRequest& request,
+                                                                client::Operation& operation,
+                                                                InodeId inode_id);
 // For a LINK.
 [[nodiscard]] Result<void> recheck_link_paths(FuseRequest& request, client::Operation& operation,
                                               InodeId inode_id, InodeId parent_id);
