@@ -23,7 +23,7 @@ Dropping all leases after a revocation would be simpler than storing the recalls
 Exclusive leases of an idle session could be revoked by the same argument, but it can still destroy an orphan when the kernel forgets it.
 
 **A suspend** ends the session. NetworkManager stops the link before `systemd-sleep` runs its hooks, so a dispatcher script runs earlier. In 0.4.0 it
-ended the session too, and calls then waited where the kernel cannot freeze them (bug 3070). It now only saves, and retains the open files (bug 3013).
+ended the session too, and calls then waited where the kernel cannot freeze them (bug 3070). It now saves, retains the open files (bug 3013), and ends only an idle session (bug 3280).
 
 ## Results
 

@@ -6,7 +6,7 @@ Found by an independent tester (a model), in 0.4.0.
 
 ## Symptom
 
-A mount with `open_requests=off` never becomes idle, which the manual does not say.
+A mount with `open_requests=off` never becomes idle, so a writer waits for its expiry. The manual of 0.4.0 did not say so; this one does.
 
 ## Cause
 

@@ -37,5 +37,5 @@ which also fails all open descriptors. A late timer now waits one more lease per
 
 ## Cost
 
-During a cut the daemon can exceed `memory_limit` by the size of the dirty pages. A recall after the cut waits
+During a cut the dirty pages need space in the state directory (bug 3086). A recall after the cut waits
 for their upload.

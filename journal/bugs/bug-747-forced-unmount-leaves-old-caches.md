@@ -44,3 +44,7 @@ Each recall takes one `poll` call, and each reply with a timeout reads the clock
 `fuse_umount_begin` (`fs/fuse/inode.c`) aborts the connection without a request, so the daemon cannot act first. Recent kernels
 then reject every notification in `fuse_dev_do_write` (`fs/fuse/dev.c`). Linux 6.12 has no such check; the script was not run
 there.
+
+An attempt evicted the pages without notifications, as the daemon could through `pidfd_getfd` and `process_madvise`. After the abort, `POSIX_FADV_DONTNEED` and `MADV_PAGEOUT`
+removed a page with one mapping on Linux 7.3. A page with two mappings and a locked page kept their old data. That leaves each shared library and forked program, so it was not built into the daemon.
+The accounting file of bug 3019 does not help, because the kernel closes it after the abort.

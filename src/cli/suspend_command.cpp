@@ -26,8 +26,9 @@ void add_suspend_commands(CLI::App& parent) {
     return command;
   };
   add_command("suspend", "Flush a mount and end its session, before the machine sleeps")
-      ->add_flag("--keep-session", *keeps_session,
-                 "Keep the session, because the network stops before the programs do");
+      ->add_flag(
+          "--keep-session", *keeps_session,
+          "Keep the session unless it is idle, because the network stops before the programs do");
   add_command("resume", "Tell a suspended mount that the machine is awake");
   add_command("abort", "Fail all calls on a mount and drop its cached pages, before `umount -f`");
 }

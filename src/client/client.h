@@ -36,6 +36,8 @@ struct ClientOptions {
   uint64_t min_delta_job_count = 0;  // Each 128 MiB of that budget allow one encoder of deltas.
   // The client derives the limits on the index and the write queue from `memory_limit_bytes`.
   disk_cache::DiskCacheOptions disk_cache;
+  // A private directory for the epochs that exceed that budget. If empty, they stay in memory.
+  std::string spill_directory_path;
 
   // If false, prefetching stays within the directory of a miss. For programs that divide a tree
   // among several clients, each of which would otherwise fetch the parts of the others.
@@ -67,6 +69,7 @@ struct SuspendOptions {
   // has failed without a call of resume_session.
   Duration max_duration = std::chrono::seconds(30);
   // Set it if the network stops before the processes do. Their calls could not open a new session.
+  // An idle session still ends.
   bool keeps_session = false;
 };
 

@@ -110,7 +110,9 @@ void SessionSuspender::retain_open_files() {
 }
 
 void SessionSuspender::finish_pass() {
-  if (const Result<void> result = gate_.check_nothing_discarded(); !result || keeps_session_) {
+  // An idle session serves no call without the network either, so keeping it only delays others.
+  if (const Result<void> result = gate_.check_nothing_discarded();
+      !result || (keeps_session_ && !gate_.session->lease.is_idle())) {
     finish_suspend(result);
     return;
   }

@@ -16,6 +16,7 @@ constexpr uint64_t kLimitBytesPerWorker = 32 * kMiB;
 constexpr uint64_t kWriteDivisor = 512;
 // The records of one name in InodeTable, with those of its inode there and in the client.
 constexpr uint64_t kBytesPerKernelName = 320;
+constexpr uint64_t kMinOpenFileCount = 8192;
 // Shares of what remains. The rest covers the allocator's fragmentation.
 constexpr uint64_t kClientPercent = 60;
 constexpr uint64_t kKernelCachePercent = 15;
@@ -37,6 +38,7 @@ MemoryBudget divide_memory_limit(uint64_t limit_bytes, uint32_t max_thread_count
   budget.worker_bytes = budget.worker_count * kBytesPerThread;
   budget.client_bytes = kClientPercent * percent_bytes;
   budget.kernel_name_count = kKernelCachePercent * percent_bytes / kBytesPerKernelName;
+  budget.open_file_count = std::max(budget.kernel_name_count, kMinOpenFileCount);
   return budget;
 }
 

@@ -19,6 +19,7 @@ struct MemoryBudget {
   uint64_t worker_bytes = 0;  // For the workers, or for FUSE over io_uring in their place.
   uint64_t client_bytes = 0;
   uint64_t kernel_name_count = 0;  // See InodeTable.
+  uint64_t open_file_count = 0;    // Neither the kernel nor the client can evict such a file.
 };
 
 // `limit_bytes` must be at least kMinMemoryLimitBytes. `max_thread_count` applies to each pool.

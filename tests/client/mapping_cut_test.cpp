@@ -1,6 +1,8 @@
 // The write-back of mapped pages in a long cut of an office.
+#include "base/probe.h"
 #include "client/client_fixture.h"
 #include "model/limits.h"
+#include "support/temporary_directory.h"
 
 namespace epochfs::client {
 namespace {
@@ -136,6 +138,42 @@ TEST_F(MappingCut, AWriteBackWaitsForAPendingChangeOfItsFileOnlyWithinTheLease) 
   EXPECT_THAT(*change, testing::Optional(Succeeds()));
   EXPECT_EQ(mapper_.get_status().session_id, session_id);
 }
+
+// The parameter is the duration of the cut after the write-backs.
+class SpilledEpochs : public testing::TestWithParam<Duration> {};
+
+TEST_P(SpilledEpochs, ReachTheServersAfterTheCut) {
+  const TemporaryDirectory directory;
+  SimulatedCluster cluster({.site_count = 2});
+  TestClient& mapper = add_writer(
+      cluster, "/d",
+      {.client = {.memory_limit_bytes = 2 * kMiB, .spill_directory_path = directory.get_path()}});
+  const std::string content = make_content(2 * kMiB);
+  const InodeId file_id = mapper.create_file("/d/mapped", std::string(content.size(), 'x')).value();
+  mapper.get_client().add_reference(file_id);
+  ASSERT_OK(mapper.flush_mutations());
+  for (uint64_t offset = 0; offset < content.size(); offset += kBlockBytes) {
+    ASSERT_OK(mapper.run_attempt([&](Operation& operation) {
+      return operation.reserve_pages(file_id, offset, kBlockBytes);
+    }));
+  }
+  const uint64_t spill_count = get_probe_counts()["client.epoch_spilled"];
+  cluster.cut_site(0);
+  cluster.run_for(17s);
+  for (uint64_t offset = 0; offset < content.size(); offset += kBlockBytes) {
+    ASSERT_OK(mapper.run_attempt([&](Operation& operation) {
+      return operation.write_data(file_id, offset, content.substr(offset, kBlockBytes),
+                                  {.is_write_back = true});
+    }));
+  }
+  cluster.run_for(GetParam());
+  EXPECT_GT(get_probe_counts()["client.epoch_spilled"], spill_count);
+  cluster.heal_all_cuts();
+  EXPECT_TRUE(cluster.add_client({.site_index = 1}).read_file("/d/mapped") == content);
+  EXPECT_EQ(mapper.get_client().get_discard_count(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(CutDurations, SpilledEpochs, testing::Values(Duration(1s), Duration(30s)));
 
 TEST(SavedMutations, AWriteBackIsSavedWithoutACaller) {
   SimulatedCluster cluster;

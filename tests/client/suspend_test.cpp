@@ -144,6 +144,23 @@ TEST_P(Suspend, ServesCachedCallsAfterTheLinkHasStopped) {
   EXPECT_TRUE(is_file_readable(laptop_));
 }
 
+TEST_P(Suspend, EndsAnIdleSessionBeforeTheLinkStops) {
+  TestClientOptions options = make_options(80);
+  options.client.session_idle_timeout = 5s;
+  TestClient& reader = cluster_.add_client(options);
+  ASSERT_OK(reader.list_directory("/d"));
+  ASSERT_OK(suspend_client(reader, {.keeps_session = true}));
+  EXPECT_NE(reader.get_status().session_id, 0);
+  reader.get_client().resume_session();
+  cluster_.run_for(15s);
+  ASSERT_OK(suspend_client(reader, {.keeps_session = true}));
+  cluster_.run_for(1s);
+  cluster_.isolate_host(reader.get_address());
+  other_.set_timeout(1s);
+  ASSERT_OK(other_.rename_path("/d", "/e"));
+  ASSERT_OK(other_.flush_mutations());
+}
+
 TEST_P(Suspend, FreesAFileThatWasClosedDuringTheSuspension) {
   ASSERT_OK(suspend_client(laptop_));
   laptop_.get_client().drop_references(file_id_, 1);

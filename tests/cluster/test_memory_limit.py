@@ -1,15 +1,20 @@
 """-o memory_limit bounds the peak resident size of the mount daemon."""
 
+import errno
 import filecmp
 import mmap
+import os
 import random
 import re
+import resource
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from posix_support import KERNEL_RELEASE
+from harness import wait_until
+from posix_support import KERNEL_RELEASE, expect_errno, get_mount_status
 
 LIMIT_MIB = 64
 THREAD_COUNT = 4
@@ -100,3 +105,28 @@ def test_many_directories_and_the_working_directory_survives(cluster):
 
     assert len(find_leaves(reader, "-empty")) == directory_count
     check_peak_resident_sizes(cluster)
+
+
+def test_opens_beyond_the_limit_fail_and_create_nothing(cluster):
+    max_file_count = 8192
+    mount = cluster.mounts[0]
+    (mount / "file").write_text("text")
+
+    def count_open_handles():
+        counts = get_mount_status(mount)["kernel"]["request_counts"]
+        return counts.get("open", 0) + counts["create"] - counts.get("release", 0)
+
+    wait_until(lambda: count_open_handles() == 0)
+    with ExitStack() as stack:
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
+        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
+        for _ in range(max_file_count):
+            stack.callback(os.close, os.open(mount / "file", os.O_RDONLY))
+        for name in ("file", "new"):
+            with expect_errno(errno.ENFILE):
+                os.open(mount / name, os.O_RDWR | os.O_CREAT)
+    wait_until(lambda: count_open_handles() < max_file_count / 2)
+
+    assert (mount / "file").read_text() == "text"
+    assert os.listdir(mount) == ["file"]

@@ -11,22 +11,24 @@ namespace {
 // Compression at most doubles the backlog, because the time of its commit follows the original
 // size.
 uint64_t get_memory_bytes(const SealedEpoch& epoch) {
-  return sizeof(epoch) + std::max<uint64_t>(epoch.change_set->size(), epoch.size_bytes / 2);
+  return sizeof(epoch) +
+         std::max<uint64_t>(epoch.change_set->get_size_bytes(), epoch.size_bytes / 2);
 }
 
 uint64_t get_upload_bytes(const SealedEpoch& epoch) {
   const uint64_t live_bytes = epoch.size_bytes - std::min(epoch.size_bytes, epoch.cancelled_bytes);
-  return live_bytes * epoch.change_set->size() / epoch.size_bytes;
+  return live_bytes * epoch.change_set->get_size_bytes() / epoch.size_bytes;
 }
 
 }  // namespace
 
 void Backlog::append_epoch(SealedEpoch epoch) {
   CHECK(epoch.first_sequence == get_sealed_sequence() + 1);
-  epoch.size_bytes = epoch.change_set->size();
+  epoch.size_bytes = epoch.change_set->get_size_bytes();
   epoch.begin_offset_bytes = total_bytes_;
   total_bytes_ += get_memory_bytes(epoch);
   memory_bytes_ += get_memory_bytes(epoch);
+  spiller_.add_change_set(epoch.change_set, memory_bytes_);
   epochs_.push_back(std::move(epoch));
   merge_cancellations(epochs_.back().cancellations);
   count_held_epoch(epochs_.back());
@@ -39,8 +41,9 @@ void Backlog::replace_change_set(Sequence first_sequence, std::string compressed
   SealedEpoch& epoch = get_epoch(first_sequence);
   const uint64_t previous_memory_bytes = get_memory_bytes(epoch);
   const uint64_t previous_upload_bytes = get_upload_bytes(epoch);
-  epoch.change_set = std::make_shared<const std::string>(std::move(compressed_change_set));
+  epoch.change_set = std::make_shared<StoredChangeSet>(std::move(compressed_change_set));
   memory_bytes_ -= previous_memory_bytes - get_memory_bytes(epoch);
+  spiller_.add_change_set(epoch.change_set, memory_bytes_);
   if (first_sequence > sent_sequence_) {
     held_upload_bytes_ -= previous_upload_bytes - get_upload_bytes(epoch);
     held_memory_bytes_ -= previous_memory_bytes - get_memory_bytes(epoch);
@@ -102,7 +105,7 @@ void Backlog::count_held_epochs(Sequence last_sequence) {
 void Backlog::count_held_epoch(SealedEpoch& epoch) {
   epoch.cancelled_bytes = 0;
   held_memory_bytes_ += get_memory_bytes(epoch);
-  held_upload_bytes_ += epoch.change_set->size();
+  held_upload_bytes_ += epoch.change_set->get_size_bytes();
   for (const Cancellation& cancellation : epoch.cancellations) {
     if (cancellation.required_sequence > sent_sequence_) {
       SealedEpoch& source = get_epoch(cancellation.source_sequence);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "client/epoch/epoch_spiller.h"
 #include "model/identifiers.h"
 
 namespace epochfs::client {
@@ -27,8 +28,8 @@ struct DestroyedObject {
 struct SealedEpoch {
   Sequence first_sequence = 0;
   Sequence last_sequence = 0;
-  std::shared_ptr<const std::string> change_set;  // See model/epoch_encoding.h.
-  uint64_t size_bytes = 0;                        // Of `change_set` before compression.
+  std::shared_ptr<StoredChangeSet> change_set;  // See model/epoch_encoding.h.
+  uint64_t size_bytes = 0;                      // Of `change_set` before compression.
   std::vector<DestroyedObject> destroyed_objects;
   std::vector<Cancellation> cancellations;
   TimePoint seal_time;
@@ -46,6 +47,8 @@ struct SealedEpoch {
 class Backlog {
  public:
   using Epochs = std::deque<SealedEpoch>;
+
+  explicit Backlog(SessionContext& context) : spiller_(context) {}
 
   void append_epoch(SealedEpoch epoch);
   // Replaces the change set of the epoch that starts at `first_sequence`, unless it is committed.
@@ -82,6 +85,7 @@ class Backlog {
   void count_held_epoch(SealedEpoch& epoch);
 
   Epochs epochs_;
+  EpochSpiller spiller_;
   Sequence committed_sequence_ = 0;
   Sequence sent_sequence_ = 0;
   uint64_t total_bytes_ = 0;

@@ -28,12 +28,14 @@ BatchFolder::BatchFolder(const Backlog::Epochs::const_iterator& first,
 std::string BatchFolder::fold_batch(uint64_t step_bytes) const {
   std::string result;
   for (auto next = change_sets_.rbegin(); next != change_sets_.rend();) {
+    std::vector<std::shared_ptr<const std::string>> loaded_change_sets;
     std::deque<std::string> buffers;
     std::deque<std::string_view> inputs;
     const uint64_t limit_bytes = std::max<uint64_t>(step_bytes, result.size());
     for (uint64_t size_bytes = 0; next != change_sets_.rend() && size_bytes <= limit_bytes;
          ++next) {
-      inputs.push_front(decode_epoch(**next, buffers.emplace_back()).value());
+      const std::string& change_set = *loaded_change_sets.emplace_back((*next)->load_data());
+      inputs.push_front(decode_epoch(change_set, buffers.emplace_back()).value());
       size_bytes += inputs.front().size();
     }
     if (!result.empty()) {

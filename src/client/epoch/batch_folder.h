@@ -21,7 +21,7 @@ class BatchFolder {
   [[nodiscard]] std::string fold_batch(uint64_t step_bytes) const;
 
  private:
-  std::vector<std::shared_ptr<const std::string>> change_sets_;
+  std::vector<std::shared_ptr<const StoredChangeSet>> change_sets_;
   std::vector<InodeId> cancelled_ids_;  // Created and destroyed within the run. Ascending.
 };
 

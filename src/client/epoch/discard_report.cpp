@@ -87,7 +87,8 @@ proto::ChangeSet fold_epochs(const Backlog::Epochs::const_iterator& first,
   std::string buffer;
   ChangeSetFolder folder;
   for (auto epoch = first; epoch != end; ++epoch) {
-    const std::string_view serialized = decode_epoch(*epoch->change_set, buffer).value();
+    const std::shared_ptr<const std::string> encoded = epoch->change_set->load_data();
+    const std::string_view serialized = decode_epoch(*encoded, buffer).value();
     proto::ChangeSet change_set;
     CHECK(change_set.ParseFromArray(serialized.data(), static_cast<int>(serialized.size())));
     for (proto::ObjectChange& change : *change_set.mutable_objects()) {

@@ -29,7 +29,8 @@ void EpochCompressor::compress_newest_epoch() {
     return;
   }
   if (epoch.size_bytes <= kMaxInlineEpochBytes) {
-    replace_epoch(epoch.first_sequence, compress_data(*epoch.change_set, kCompressionLevel));
+    replace_epoch(epoch.first_sequence,
+                  compress_data(*epoch.change_set->load_data(), kCompressionLevel));
     return;
   }
   if (job_count_ == kMaxJobCount) {
@@ -43,7 +44,9 @@ void EpochCompressor::compress_newest_epoch() {
   awaited_sequences_.insert(epoch.first_sequence);
   const auto result = std::make_shared<std::optional<std::string>>();
   runtime_.run_in_background(
-      [result, input = epoch.change_set] { *result = compress_data(*input, kCompressionLevel); },
+      [result, input = epoch.change_set] {
+        *result = compress_data(*input->load_data(), kCompressionLevel);
+      },
       lifetime_.guard_callback([this, result, first_sequence = epoch.first_sequence] {
         finish_job(first_sequence, std::move(*result));
       }));

@@ -81,7 +81,7 @@ class EpochPipeline {
   ObjectCache& cache_;
   BlockCache& blocks_;
   OpenEpoch open_epoch_;
-  Backlog backlog_;
+  Backlog backlog_{context_};
   Reintegrator reintegrator_;
   EdgeQuorum edges_;
   EpochCompressor compressor_;

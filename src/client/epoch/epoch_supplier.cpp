@@ -24,7 +24,7 @@ proto::EdgeEpoch make_edge_epoch(const SealedEpoch& epoch) {
   copy.set_change_set(
       epoch.is_pending
           ? ChangeSetWriter(epoch.first_sequence, epoch.last_sequence, 0).take_result({})
-          : *epoch.change_set);
+          : *epoch.change_set->load_data());
   return copy;
 }
 

@@ -154,7 +154,7 @@ SealedEpoch OpenEpoch::seal_epoch(BlockCache& blocks, Sequence sent_sequence) {
       blocks.erase_file(inode_id);
     }
   }
-  epoch_.change_set = std::make_shared<const std::string>(std::move(writer).take_result(charges_));
+  epoch_.change_set = std::make_shared<StoredChangeSet>(std::move(writer).take_result(charges_));
 
   changes_.clear();
   charges_.clear();

@@ -159,8 +159,9 @@ void Reintegrator::start_batch(const EpochIterator& first, const BatchSelection&
   context_.is_uploading = true;
   in_flight_upload_bytes_ += upload_bytes;
   in_flight_bytes_ += selection.folded_bytes;
-  if (selection.epoch_count == 1 && !is_compressed_data(*first->change_set)) {
-    send_batch(first_sequence, *first->change_set);
+  if (const auto change_set = selection.epoch_count == 1 ? first->change_set->load_data() : nullptr;
+      change_set && !is_compressed_data(*change_set)) {
+    send_batch(first_sequence, *change_set);
     return;
   }
   auto result = std::make_shared<std::string>();

@@ -30,6 +30,7 @@ class SessionLease {
     return idle_.is_active() && is_valid_at(now);
   }
   [[nodiscard]] bool is_usable() const { return idle_.is_active() && is_valid(); }
+  [[nodiscard]] bool is_idle() const { return !idle_.is_active() && !idle_.is_activating(); }
   // See Client::begin_cache_timeout.
   [[nodiscard]] Duration begin_cache_timeout();
   [[nodiscard]] Duration get_remaining_duration() const;

@@ -1,7 +1,9 @@
 #include "fuse/handlers/fuse_adapter.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
+#include <cerrno>
 #include <utility>
 
 #include "fuse/handlers/handlers.h"
@@ -103,6 +105,18 @@ tl::unexpected<Error> FuseAdapter::repeat_after_work(FuseRequest& request, Task 
   kernel_.run_inspection(std::move(work),
                          [this, held = request.get_pointer()] { runner_->run_request(held); });
   return tl::unexpected(Error{kPostponed});
+}
+
+bool FuseAdapter::refuse_excess_open(fuse_req_t handle) {
+  if (open_files_.size() < options_.max_open_file_count) {
+    return false;
+  }
+  if (!std::exchange(has_refused_open_, true)) {
+    spdlog::warn("opens fail with ENFILE while {} files are open; raise memory_limit for more",
+                 options_.max_open_file_count);
+  }
+  fuse_reply_err(handle, ENFILE);
+  return true;
 }
 
 void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info& info) {

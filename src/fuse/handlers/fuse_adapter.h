@@ -22,8 +22,9 @@ namespace epochfs::fuse {
 
 struct FuseAdapterOptions {
   bool is_close_durable = true;
-  bool may_poll = false;              // See SaveReplier.
-  std::string state_path;             // A private directory; see WriteBackQueue.
+  bool may_poll = false;   // See SaveReplier.
+  std::string state_path;  // A private directory; see WriteBackQueue.
+  uint64_t max_open_file_count = UINT64_MAX;
   PageExpiry* page_expiry = nullptr;  // Optional. Must outlive the adapter.
   CoherenceOptions coherence;
   std::function<Result<void>(pid_t, uid_t, int socket)> adopt_control_socket{};  // Thread-safe.
@@ -86,6 +87,8 @@ class FuseAdapter {
   // Ends an attempt, and repeats it after `work` has run outside the lock of the handlers.
   [[nodiscard]] tl::unexpected<Error> repeat_after_work(FuseRequest& request, Task work);
 
+  // Fails an OPEN or CREATE with ENFILE at `max_open_file_count`. Returns whether it has.
+  [[nodiscard]] bool refuse_excess_open(fuse_req_t handle);
   // Fills `info` for the reply to an OPEN or CREATE.
   void open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info& info);
   void close_file(InodeId inode_id, uint64_t file_handle);
@@ -130,6 +133,7 @@ class FuseAdapter {
   absl::node_hash_map<uint64_t, OpenFile> open_files_;
   ListingOffsets listing_offsets_;
   uint64_t last_file_handle_ = 0;
+  bool has_refused_open_ = false;
 };
 
 }  // namespace epochfs::fuse
