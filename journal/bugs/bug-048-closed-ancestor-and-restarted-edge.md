@@ -58,3 +58,7 @@ A field in the edge log. As reads already did, writes through an open descriptor
 closed. A restricted mount reloads its mapped pages after each recall of a directory, and needs a round trip for each
 change of a file whose first link it cannot reach. A restricted batch in unverified directories takes a datacenter round trip for each
 change of shard on their paths.
+
+## Test of what remains
+
+`ReachedObject.IsNotWritableByAModifiedClientBeneathTheClosedAncestorOfAllItsLinks` is an expected failure.

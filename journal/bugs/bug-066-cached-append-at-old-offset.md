@@ -72,3 +72,7 @@ protocol.
 
 That `EINTR`, which changes no data. In Linux 6.12, `fuse_cache_write_iter` takes the offset in `generic_write_checks`,
 before its first request, and no reply changes it. The append of a hidden caller is now refused before its copy.
+
+## Test of what remains
+
+`tests/reproducers/programs/append_to_mapped_file_gives_eintr.py` is an expected failure. It gave `EINTR` in 7 of 7 runs, and is a `race`.

@@ -58,3 +58,8 @@ None is known: the changes only remove restarts.
 In Linux 6.12, `retry_estale` (`include/linux/namei.h`) and `do_filp_open` (`fs/namei.c`) repeat a call once. `fuse_dev_do_write`
 (`fs/fuse/dev.c`) rejects the error codes that restart a system call. Blocking all recalls during a restart would let two mounts
 deadlock.
+
+## Test of what remains
+
+`tests/reproducers/history/creating_open_beside_symlinks_gives_estale.py` replaces the test of a hidden caller. It is a `race`, and gave `ESTALE` in 2 of 6
+runs. With one competing mount instead of three, it never did.

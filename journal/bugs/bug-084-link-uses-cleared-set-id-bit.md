@@ -43,3 +43,7 @@ Two cases remained.
 A direct write sends no SETATTR, and holds the lock that one needs. `fuse_change_attributes_i` (fs/fuse/inode.c, Linux 6.12) ignores every other reply if
 `attr_version` has advanced since its request. So no number of attempts is certain to succeed, and an unbounded number could stall the write. After ten,
 the expired names still cover all calls but `linkat` of a descriptor. No script has reached this case.
+
+## Test of what remains
+
+`EventOrder.ADirectWriteReturnsOnlyAfterTheKernelHasClearedItsSetIdBit` is an expected failure. Its kernel ignores every refresh.

@@ -33,3 +33,7 @@ fault limits, but a silent edge would then cost saves that waiting recovers.
 ## Tests
 
 `tests/reproducers/faults/restore_after_edge_replacement_hangs.py`, and `RestorePlan.SessionsOfTheBackupEndWithoutTheirEdges` without a running mount.
+
+## Test of what remains
+
+The same script with `--without-plan` is an expected failure. It stands for all copies without a plan, also those of bugs 39, 205, 548 and 671.

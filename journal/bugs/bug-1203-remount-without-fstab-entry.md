@@ -15,3 +15,7 @@ fail; that was rejected by reading, because `remount,ro` could then never be und
 ## Tests
 
 `tests/reproducers/operator/remount_without_fstab_entry_ignores_options.py`.
+
+## Test of what remains
+
+The same script with `--without-helpers` is an expected failure.

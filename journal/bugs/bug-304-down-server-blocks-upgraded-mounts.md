@@ -32,3 +32,7 @@ works once the server has started.
 ## Cost
 
 Availability of new mounts during such an upgrade.
+
+## Test of what remains
+
+`tests/reproducers/operator/down_server_blocks_upgraded_mount.py` is an expected failure.

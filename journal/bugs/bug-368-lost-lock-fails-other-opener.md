@@ -64,3 +64,7 @@ The daemon must learn which handle a descriptor in a private table has. In the s
 - Opening `/proc/PID/task/TID/fd/N` creates a new handle.
 
 So such a process counts as a holder. The opposite assumption would let a real holder write, which is bug 514.
+
+## Test of what remains
+
+The kernel of CI has `PIDFD_THREAD`, so no test can fail there. `test_another_descriptor_in_a_private_table_makes_no_holder` is skipped before Linux 6.9.

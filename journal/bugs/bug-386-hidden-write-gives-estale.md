@@ -1,6 +1,6 @@
 # Bug 386: a plain write of an untraceable caller fails with `ESTALE`
 
-Status: unreachable.
+Status: a limit of FUSE, for writes through io_uring or `io_submit`.
 
 Found by an independent tester (a model).
 
@@ -11,7 +11,7 @@ size, because its request equals that of an append.
 
 ## Tests
 
-`tests/reproducers/programs/hidden_sequential_write_gives_estale.py` is an expected failure.
+`tests/reproducers/programs/asynchronous_write_at_old_end_gives_estale.py` is an expected failure.
 
 ## Failed attempts
 
@@ -27,5 +27,4 @@ The write has no effect, and its repetition succeeds unless the size changes aga
 
 ## Resolution
 
-What remained needs a hidden caller or a daemon without root. Both are [refused](../root-only-daemon.md), and
-`tests/cluster/test_refused_callers.py` replaces the tests that used them.
+Hidden callers and daemons without root are [refused](../root-only-daemon.md). The flags of an asynchronous write can still be unknown; see bug 3006.

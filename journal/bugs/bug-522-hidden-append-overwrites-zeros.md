@@ -20,3 +20,8 @@ It was undone.
 ## Cost
 
 That bug.
+
+## Since the daemon needs root
+
+`tests/reproducers/programs/asynchronous_append_overwrites_saved_zeros.py` replaces that script, with appends through io_uring.
+Each of its appends is refused once with `ESTALE` or `EINTR`, so it reaches the check. It was not run against the change that was undone.

@@ -20,3 +20,8 @@ See that bug.
 ## Cost
 
 That of bug 522.
+
+## Since the daemon needs root
+
+`tests/reproducers/programs/asynchronous_append_overwrites_saved_zeros.py --cached` replaces that script, with appends through io_uring.
+Each of its appends is refused once with `ESTALE` or `EINTR`, so it reaches the check. It was not run against the change that was undone.

@@ -20,3 +20,8 @@ It was undone; see [bug 9](bug-009-store-after-punch-lost.md).
 ## Cost
 
 That case of bug 9 is a silent loss again.
+
+## Since the daemon needs root
+
+`tests/reproducers/programs/asynchronous_punch_returns_erased_data.py` replaces that script, with a punch through io_uring. It was not run against the change
+that was undone.

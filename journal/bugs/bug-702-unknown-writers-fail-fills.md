@@ -28,3 +28,7 @@ restarts it postpones every announcement, which ends the series. The conditions 
 
 A recall can restart eight more times. If an unknown call is then postponed while it holds the inode's lock, the recall waits for
 up to two probes of 1 s each.
+
+## Since the daemon needs root
+
+`tests/reproducers/programs/read_beside_asynchronous_writers_gives_eio.py` replaces that script. It writes through io_uring, or with `--i386` as a 32-bit program.

@@ -27,3 +27,8 @@ With `--remote-chgrp` it covers the restart.
 ## Cost
 
 One flag per cached inode.
+
+## Since the daemon needs root
+
+No test can replace that script. Groups are unknown only where the kernel acts with other credentials than the thread's. io_uring has no `chown`, and overlayfs
+changes nothing on a mount: it refuses one as its upper layer, which lacks `RENAME_WHITEOUT`.

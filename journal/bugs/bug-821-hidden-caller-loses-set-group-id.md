@@ -28,3 +28,7 @@ checks that a caller without the group loses the bit.
 ## Cost
 
 Each SETXATTR is moved by 8 bytes in its buffer, because libfuse 3.14 expects the shorter layout.
+
+## Since the daemon needs root
+
+`tests/reproducers/permissions/io_uring_personality_loses_set_group_id.py` replaces that script. It sets an ACL with the credentials of an io_uring personality.

@@ -30,3 +30,8 @@ A daemon without root and overlayfs were not tested. By the code, they can still
 ## Cost
 
 Such a lookup waits for one local refresh of the attributes.
+
+## Since the daemon needs root
+
+`tests/reproducers/permissions/overlay_gives_estale_after_remote_chgrp.py` replaces that script, with a mount as the lower layer of overlayfs. It passed in 13 of
+13 runs. Overlayfs refuses a mount as its upper layer.

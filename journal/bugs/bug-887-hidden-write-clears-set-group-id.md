@@ -1,6 +1,6 @@
 # Bug 887: a hidden caller's `chgrp` or write clears a set-group-ID bit without group execution
 
-Status: unreachable.
+Status: a limit of FUSE, for a write with the credentials of an io_uring personality.
 
 Found by an independent tester (a model).
 
@@ -18,11 +18,14 @@ By the code, `Caller::get_set_id_bits_to_clear` still takes unknown groups for n
 None was built. Unlike an ACL change, neither the SETATTR of a `chown` nor a direct WRITE carries the kernel's decision on this bit.
 Keeping it for unknown groups would keep it for a nonmember too.
 
+## Since the daemon needs root
+
+Hidden callers are [refused](../root-only-daemon.md). A developer (a model) showed that an io_uring personality still has the effect: `/proc` has the
+credentials of the thread, and not those of its request. Overlayfs cannot have it, because it refuses a mount as its upper layer.
+
+An io_uring worker keeps the groups that its thread had when the worker started. In one run, the bit therefore stayed for a personality that had the
+worker's user, but not the file's group. Linux gives a bit without group execution no effect on a regular file.
+
 ## Tests
 
-`tests/reproducers/permissions/hidden_chgrp_clears_set_group_id.py` is an expected failure.
-
-## Resolution
-
-What remained needs a hidden caller or a daemon without root. Both are [refused](../root-only-daemon.md), and
-`tests/cluster/test_refused_callers.py` replaces the tests that used them.
+`tests/reproducers/permissions/io_uring_personality_loses_set_group_id.py --write` is an expected failure.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <chrono>
 
@@ -243,6 +244,26 @@ TEST_F(EventOrder, ADirectWriteRepeatsAnIgnoredRefreshOfItsClearedSetIdBit) {
   EXPECT_EQ(kernel_.refreshes[1].expected.mode, 0777);
   kernel_.refreshes[1].on_done(kernel_.refreshes[1].expected);
   EXPECT_TRUE(coherence_.get_writes().prepare_write_reply(*write));
+}
+
+TEST_F(EventOrder, ADirectWriteReturnsOnlyAfterTheKernelHasClearedItsSetIdBit) {
+  ASSERT_OK(writer_.set_attributes("/d/file", {.mode = S_ISUID | 0777U, .size_bytes = 4}));
+  KernelAttributes& reported = coherence_.get_inodes().find_inode(file_id_)->reported;
+  reported.mode = S_ISUID | 0777U;
+  reported.size_bytes = 4;
+  const KernelAttributes old_attributes = reported;
+  coherence_.get_writes().open_file(kWriterThreadId, file_id_, O_WRONLY);
+  const RequestPointer write =
+      start_request(kWriterThreadId, {RequestKind::kDirectWrite, file_id_, {0, 4}});
+  ASSERT_OK(writer_.run_attempt([&](client::Operation& operation) {
+    return coherence_.get_writes().write_data(*write, operation, "data",
+                                              {.mode_bits_to_clear = S_ISUID});
+  }));
+  size_t ignored_count = 0;
+  while (ignored_count < 20 && !coherence_.get_writes().prepare_write_reply(*write)) {
+    kernel_.refreshes.at(ignored_count++).on_done(old_attributes);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ignored_count, 20) << "bug 84", "bug 84");
 }
 
 // The caller would truncate the pages at an unknown time, possibly after the next extension.

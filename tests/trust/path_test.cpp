@@ -1,4 +1,5 @@
 // A restricted client uses objects that it has reached earlier, without a path.
+#include <gtest/gtest-spi.h>
 #include <linux/posix_acl.h>
 
 #include <bit>
@@ -192,6 +193,19 @@ TEST_F(ReachedObject, IsNotWritableByAModifiedClientBeneathAClosedAncestor) {
   ASSERT_OK(owner.set_attributes("/a", {.mode = 0700}));
   ASSERT_OK(write_by_id(client, file_id, "after!"));
   EXPECT_EQ(owner.read_file("/a/file"), "before");
+}
+
+TEST_F(ReachedObject, IsNotWritableByAModifiedClientBeneathTheClosedAncestorOfAllItsLinks) {
+  commit_directory(0, "/a", 0755);
+  const InodeId file_id = commit_file(2, "/a/file", 0666);
+  ASSERT_OK(owner.link_file("/a/file", "/a/link"));
+  TestClient& client = add_unchecked_user();
+  ASSERT_OK(client.write_file("/a/file", 0, "before"));
+  ASSERT_OK(client.flush_mutations());
+  ASSERT_OK(owner.set_attributes("/a", {.mode = 0700}));
+  ASSERT_OK(write_by_id(client, file_id, "after!"));
+  const std::string content = owner.read_file("/a/file").value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "before") << "bug 48", "after!");
 }
 
 TEST_F(ReachedObject, IsNotWritableByAModifiedClientThatHasMovedItBeneathAnAncestor) {

@@ -4,10 +4,12 @@ blocked.
 Trigger: a backup is taken while a mount has committed all its changes. An edge is replaced, and is
 removed once it is no longer `retiring`. The five steps of "Back up and restore" follow.
 Expected: a new mount reads the file of the backup.
+With --without-plan, the copy starts without `epochfs restore`.
 With --control, no edge is replaced.
 """
 
 import shutil
+import sys
 import time
 import tomllib
 
@@ -59,13 +61,15 @@ def run_case():
             cluster.stop_node(name)
             shutil.rmtree(cluster.directory / "data" / name)
         backup_directory.rename(server_directory)
-        cluster.restore_servers("server-0")
+        has_plan = "--without-plan" not in sys.argv
+        if has_plan:
+            cluster.restore_servers("server-0")
         for name in names:
             cluster.start_node(name)
         for name in ("mount-0", "mount-1"):
             cluster.stop_node(name)
             cluster.start_node(name)
-        output = cluster.run_shell(f"cat {cluster.get_mount_path(1)}/file", 40)
+        output = cluster.run_shell(f"cat {cluster.get_mount_path(1)}/file", 40 if has_plan else 10)
         print(cluster.run_admin("sessions").stdout)
         return "data", output
 

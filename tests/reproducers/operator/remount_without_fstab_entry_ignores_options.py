@@ -2,8 +2,11 @@
 
 Trigger: a remount with a credential that does not exist, with the package's helpers installed.
 Expected: the command fails and names the remedy.
+With --without-helpers, mount(8) calls no helper, as without the package.
 Control: the mount has an fstab entry.
 """
+
+import sys
 
 from support.cluster import start_cluster
 from support.fstab import install_mount_helpers, mount_from_fstab
@@ -18,7 +21,9 @@ def run_case():
             mount_from_fstab(cluster, mount_path)
         else:
             mount_path = cluster.get_mount_path(0)
-        result = run_command("mount", "-o", "remount,credential=/absent", mount_path, check=False)
+        options = ["--internal-only"] if "--without-helpers" in sys.argv else []
+        command = ["mount", *options, "-o", "remount,credential=/absent", mount_path]
+        result = run_command(*command, check=False)
         return (32, True), (result.returncode, "mount it again" in result.stderr)
 
 
