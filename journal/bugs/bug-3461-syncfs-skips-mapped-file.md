@@ -18,6 +18,8 @@ which skips a file on a congested connection unless the pass is one for data int
 A SYNCFS writes back every reserved file, like the `fsync` of a directory. So does the relay from Linux 6.16 on, for a kernel that has received this
 behavior without SYNCFS. An unmount only waits.
 
+sync(2) holds the lock of the superblock, which the daemon's close needs if it ends a lazy unmount. So a write-back waits at most 1 s for that close. No test covers this.
+
 ## Tests
 
 `tests/reproducers/kernels/syncfs_skips_mapped_file.py`, and `test_write_of_the_device_saves_dirty_pages` in `tests/cluster/test_sync_relay.py`.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "model/range_map.h"
+#include "runtime/once_task.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -36,9 +37,7 @@ void SyncRelay::clear_errors(const Task& on_done) {
     on_done();
     return;
   }
-  const Task finish_once = [task = std::make_shared<Task>(on_done)] {
-    std::exchange(*task, [] {})();
-  };
+  const Task finish_once = make_once_task(on_done);
   runtime_.start_timer(kOwnCallTimeout, finish_once);
   jobs_.submit_job([this, finish_once] {
     const FuseChannel& channel = adapter_->get_channel();

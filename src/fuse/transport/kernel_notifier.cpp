@@ -28,6 +28,7 @@
 #include "fuse/transport/notifications.h"
 #include "fuse/transport/permission_check_proof.h"
 #include "fuse/transport/thread_state.h"
+#include "runtime/once_task.h"
 #include "system/mount_point_names.h"
 
 namespace epochfs::fuse {
@@ -41,6 +42,9 @@ constexpr Duration kBlockedPoolTimeout = 1ms;
 // A rename that waits for a disconnected office can hold the lock that a lookup needs for long, so
 // the interval grows by this much with each attempt.
 constexpr Duration kRetryIntervalStep = 1us;
+// After a lazy unmount, a close can remove the last mount. It then waits for a running sync(2),
+// whose SYNCFS may be waiting for the write-back of that descriptor.
+constexpr Duration kCloseTimeout = 1s;
 
 bool send_inode_notification(const FuseChannel& channel, InodeId inode_id) {
   return send_inode_invalidation(fuse_session_fd(channel.get_session()),
@@ -142,13 +146,20 @@ void KernelNotifier::write_back_pages(InodeId inode_id, std::function<void(bool)
     if (may_have_file_lease(channel_.get_locator().get_device_number(), inode_id)) {
       return std::bind_front(on_done, false);
     }
-    const FileDescriptor file = channel_.get_locator().open_file(
-        inode_id, channel_.get_node_id(inode_id), O_RDONLY | O_NONBLOCK);
+    const auto file = std::make_shared<FileDescriptor>(channel_.get_locator().open_file(
+        inode_id, channel_.get_node_id(inode_id), O_RDONLY | O_NONBLOCK));
     const auto write_pages = [&] {
-      return sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) == 0;
+      return sync_file_range(file->get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) == 0;
     };
     const bool is_written = write_pages();
-    return std::bind_front(on_done, is_written || write_pages());
+    const Task finish_once = make_once_task(std::bind_front(on_done, is_written || write_pages()));
+    return [this, file, finish_once] {
+      runtime_.start_timer(kCloseTimeout, finish_once);
+      submit_job([file, completion = finish_once] {
+        *file = {};
+        return Task(completion);
+      });
+    };
   });
 }
 
