@@ -23,6 +23,7 @@ void StoreRepairer::advance_tick() {
   pause_tick_count_ -= pause_tick_count_ == 0 ? 0 : 1;
   if (attempt_ && ++attempt_->tick_count >= kRequestTimeoutTicks) {
     const ServerId peer_id = attempt_->peer_ids.back();
+    timed_out_ids_.insert(peer_id);
     skip_peer(is_present(context_.get_committed_membership(), peer_id) &&
               !context_.get_silence().is_lost(peer_id));
   }
@@ -59,6 +60,7 @@ void StoreRepairer::receive_reply(const proto::RaftRepairReply& reply) {
   if (!attempt_ || attempt_->copy || reply.request_id() != attempt_->request_id) {
     return;
   }
+  timed_out_ids_.erase(attempt_->peer_ids.back());
   const storage::KeyInterval interval{attempt_->interval.begin,
                                       std::min(reply.end_key(), attempt_->interval.end)};
   if (interval.end <= interval.begin) {
@@ -112,8 +114,9 @@ void StoreRepairer::start_attempt() {
                           context_.get_log().get_position(store_.get_submitted_index())};
     return;
   }
-  std::ranges::stable_partition(
-      attempt_->peer_ids, [this](ServerId id) { return context_.get_silence().is_silent(id); });
+  std::ranges::stable_partition(attempt_->peer_ids, [this](ServerId id) {
+    return context_.get_silence().is_silent(id) || timed_out_ids_.contains(id);
+  });
   send_request();
 }
 

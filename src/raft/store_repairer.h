@@ -59,7 +59,8 @@ class StoreRepairer {
   ReplicatedStore& store_;
   Task on_ready_;
   std::optional<Attempt> attempt_;
-  std::string next_key_;  // The keys before it have failed in the current round.
+  std::string next_key_;              // The keys before it have failed in the current round.
+  std::set<ServerId> timed_out_ids_;  // Their last request has timed out, so they are asked last.
   uint64_t pause_tick_count_ = 0;
   bool is_waiting_for_peer_ = false;
   bool is_writing_ = false;

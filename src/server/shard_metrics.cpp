@@ -74,7 +74,8 @@ void add_shard_metrics(const ShardNode& node, ShardId shard_id, MetricList& list
                     server_labels);
   }
   if (status) {
-    list.add_metric("shard_healthy_replicas", "Replicas that answer and have caught up.",
+    list.add_metric("shard_healthy_replicas",
+                    "Replicas that answer, have caught up and have no known damage.",
                     status->healthy_server_ids_size(), labels);
     list.add_metric("shard_replicas", "Replicas that the shard should have.",
                     status->replica_count(), labels);

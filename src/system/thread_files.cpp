@@ -52,9 +52,11 @@ std::vector<pid_t> list_ids(const std::string& path) {
 
 }  // namespace
 
+std::vector<pid_t> list_processes() { return list_ids(get_proc_directory()); }
+
 std::vector<pid_t> list_other_threads() {
   std::vector<pid_t> thread_ids;
-  for (const pid_t process_id : list_ids(get_proc_directory())) {
+  for (const pid_t process_id : list_processes()) {
     std::ranges::copy(list_ids(fmt::format("{}/{}/task", get_proc_directory(), process_id)),
                       std::back_inserter(thread_ids));
   }

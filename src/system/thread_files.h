@@ -14,6 +14,8 @@ namespace epochfs::system {
 // /proc shows another PID namespace and this process may not create a mount of its own namespace.
 [[nodiscard]] std::string get_thread_path(pid_t thread_id, std::string_view name);
 
+// Returns all processes that /proc shows.
+[[nodiscard]] std::vector<pid_t> list_processes();
 // Returns all threads that /proc shows, except the calling one.
 [[nodiscard]] std::vector<pid_t> list_other_threads();
 

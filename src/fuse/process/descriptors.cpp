@@ -16,6 +16,7 @@
 #include <string>
 #include <utility>
 
+#include "fuse/process/process_memory.h"
 #include "fuse/process/thread_status.h"
 #include "fuse/transport/mount_locator.h"
 #include "system/mount_table.h"
@@ -117,6 +118,21 @@ std::optional<std::vector<int>> list_descriptors(pid_t thread_id, const MountedF
   return table ? std::optional((*table)[file.inode_id]) : std::nullopt;
 }
 
+bool has_started_after(pid_t process_id, pid_t other_process_id) {
+  const std::optional<uint64_t> other_ticks = read_thread_start_ticks(other_process_id);
+  return other_ticks && read_thread_start_ticks(process_id) > other_ticks;
+}
+
+std::set<InodeId> list_mapped_files(pid_t thread_id, dev_t device_number) {
+  std::set<InodeId> inode_ids;
+  for (const MemoryMapping& mapping : list_mappings(thread_id)) {
+    if (mapping.device_number == device_number) {
+      inode_ids.insert(mapping.inode_number);
+    }
+  }
+  return inode_ids;
+}
+
 }  // namespace
 
 bool scan_descriptors(DescriptorScan& scan, size_t entry_budget) {
@@ -156,8 +172,13 @@ std::vector<FileDescriptor> probe_candidates(HandleCandidates& candidates) {
     return ioctl(duplicate, kCompareHandleCommand, candidates.file_handle) == 0;
   };
   std::vector<int>& remaining = candidates.descriptors.emplace();
+  if (has_started_after(candidates.process_id, candidates.orphan_id)) {
+    candidates.may_have_mapping = false;
+    return duplicates;
+  }
   size_t entry_budget = SIZE_MAX;
-  for (const pid_t thread_id : list_table_owners(candidates.process_id, entry_budget)) {
+  const std::vector<pid_t> thread_ids = list_table_owners(candidates.process_id, entry_budget);
+  for (const pid_t thread_id : thread_ids) {
     const auto descriptors = list_descriptors(thread_id, candidates.file);
     if (!descriptors) {
       candidates.descriptors.reset();
@@ -165,6 +186,11 @@ std::vector<FileDescriptor> probe_candidates(HandleCandidates& candidates) {
     }
     std::ranges::remove_copy_if(*descriptors, std::back_inserter(remaining),
                                 std::bind_front(has_other_handle, thread_id));
+  }
+  if (std::exchange(candidates.may_have_mapping, false) && !candidates.has_candidate()) {
+    candidates.mapped_inode_ids =
+        list_mapped_files(thread_ids.front(), candidates.file.device_number);
+    candidates.may_have_mapping = candidates.mapped_inode_ids->contains(candidates.file.inode_id);
   }
   return duplicates;
 }

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -40,12 +41,20 @@ struct HandleCandidates {
   MountedFile file;
   uint64_t file_handle = 0;
   std::optional<std::vector<int>> descriptors;  // Initially the result of scan_descriptors.
+  bool may_have_mapping = false;                // One that keeps the handle without a descriptor.
+  pid_t orphan_id = 0;  // Unless it is 0, the process counts only as a former ancestor of that one.
   bool is_probed = false;
+  std::optional<std::set<InodeId>> mapped_inode_ids;  // Of this mount, if the probe has read them.
+
+  [[nodiscard]] bool has_candidate() const {
+    return may_have_mapping || (descriptors && !descriptors->empty());
+  }
 };
 
-// Excludes each descriptor with another handle. Sends kCompareHandleCommand through a duplicate of
-// each, and returns those, because closing one waits for the lock of its inode. Blocks while the
-// process is in execve.
+// Excludes each descriptor with another handle, an absent mapping, and everything if the process
+// has started after `orphan_id`. Sends kCompareHandleCommand through a duplicate of each
+// descriptor, and returns those, because closing one waits for the lock of its inode. Blocks while
+// either process is in execve.
 [[nodiscard]] std::vector<FileDescriptor> probe_candidates(HandleCandidates& candidates);
 
 }  // namespace epochfs::fuse

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <numeric>
+
 namespace epochfs::fuse {
 
 FileUse get_file_use(int open_flags) {
@@ -34,6 +36,13 @@ const FileHandle* HandleTable::find_handle(uint64_t file_handle) const {
 bool HandleTable::has_handle(InodeId inode_id, FileUse use) const {
   const auto element = counts_.find(inode_id);
   return element != counts_.end() && element->second.by_use[static_cast<size_t>(use)] != 0;
+}
+
+uint32_t HandleTable::count_handles(InodeId inode_id) const {
+  const auto element = counts_.find(inode_id);
+  return element == counts_.end()
+             ? 0
+             : std::reduce(element->second.by_use.begin(), element->second.by_use.end());
 }
 
 std::vector<uint64_t> HandleTable::list_handles(InodeId inode_id, FileUse use) const {

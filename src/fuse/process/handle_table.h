@@ -37,6 +37,7 @@ class HandleTable {
   // The result is null or valid until the next change.
   [[nodiscard]] const FileHandle* find_handle(uint64_t file_handle) const;
   [[nodiscard]] bool has_handle(InodeId inode_id, FileUse use) const;
+  [[nodiscard]] uint32_t count_handles(InodeId inode_id) const;
   // Visits every handle of the mount.
   [[nodiscard]] std::vector<uint64_t> list_handles(InodeId inode_id, FileUse use) const;
 

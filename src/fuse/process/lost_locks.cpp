@@ -1,11 +1,14 @@
 #include "fuse/process/lost_locks.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <vector>
 
 #include "base/probe.h"
 #include "fuse/coherence/request.h"
 #include "fuse/process/thread_status.h"
+#include "system/thread_files.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -18,21 +21,37 @@ constexpr size_t kInlineEntryBudget = 256;
 Result<void> LostLockCheck::check_threads(const client::Client& client, const HandleTable& handles,
                                           std::span<const pid_t> thread_ids, bool may_postpone) {
   may_postpone_ = may_postpone;
+  std::map<InodeId, uint32_t> lost_handle_counts;
   for (const uint64_t file_handle : client.get_lost_lock_handles()) {
-    if (const FileHandle* handle = handles.find_handle(file_handle);
-        handle != nullptr && known_handles_.insert(file_handle).second) {
+    const FileHandle* handle = handles.find_handle(file_handle);
+    if (handle == nullptr) {
+      continue;
+    }
+    ++lost_handle_counts[handle->inode_id];
+    if (known_handles_.insert(file_handle).second) {
       required_scan_.descriptors.try_emplace(handle->inode_id);
       scanned_descriptors_.clear();  // They may precede the open of this handle.
     }
   }
+  std::map<InodeId, OpenerIds> other_opener_ids;
+  for (const auto& [inode_id, lost_count] : lost_handle_counts) {
+    if (lost_count != handles.count_handles(inode_id)) {
+      other_opener_ids[inode_id] = list_other_openers(client, handles, inode_id);
+    }
+  }
   for (const pid_t thread_id : thread_ids) {
-    const std::vector<pid_t> process_ids = list_process_and_ancestors(thread_id);
+    Caller& caller = callers_[thread_id];
+    if (caller.ancestry.process_ids.empty()) {
+      caller = {.ancestry = read_ancestry(thread_id)};
+    }
     for (const uint64_t file_handle : client.get_lost_lock_handles()) {
       const FileHandle* handle = handles.find_handle(file_handle);
       if (handle == nullptr || passed_checks_.contains({thread_id, file_handle})) {
         continue;
       }
-      ASSIGN_OR_RETURN(const bool is_holder, may_rely_on_handle(process_ids, file_handle, *handle));
+      ASSIGN_OR_RETURN(
+          const bool is_holder,
+          may_rely_on_handle(caller, file_handle, *handle, other_opener_ids[handle->inode_id]));
       if (is_holder) {
         PROBE("fuse.mutation_after_lost_lock");
         has_failed_ = true;
@@ -46,8 +65,7 @@ Result<void> LostLockCheck::check_threads(const client::Client& client, const Ha
 
 HandleCandidates* LostLockCheck::find_unprobed_candidates() {
   for (auto& [key, candidates] : candidates_) {
-    if (has_failed_ && !candidates.is_probed && candidates.descriptors &&
-        !candidates.descriptors->empty()) {
+    if (has_failed_ && !candidates.is_probed && candidates.has_candidate()) {
       return &candidates;
     }
   }
@@ -60,47 +78,121 @@ void LostLockCheck::record_scan(const DescriptorScan& scan) {
   }
 }
 
-Result<LostLockCheck::Descriptors> LostLockCheck::get_descriptors(pid_t process_id,
+Result<LostLockCheck::Descriptors> LostLockCheck::get_descriptors(const Ancestor& process,
                                                                   InodeId inode_id) {
-  if (!scanned_descriptors_.contains({process_id, inode_id})) {
-    required_scan_.process_id = process_id;
-    if (!scan_descriptors(required_scan_, may_postpone_ ? kInlineEntryBudget : SIZE_MAX)) {
+  if (!scanned_descriptors_.contains({process.process_id, inode_id})) {
+    required_scan_.process_id = process.process_id;
+    // An orphan can have any number of possible ancestors.
+    const size_t entry_budget = process.orphan_id == 0 ? kInlineEntryBudget : 0;
+    if (!scan_descriptors(required_scan_, may_postpone_ ? entry_budget : SIZE_MAX)) {
       return tl::unexpected(Error{kPostponed});
     }
     record_scan(required_scan_);
   }
-  return scanned_descriptors_.at({process_id, inode_id});
+  return scanned_descriptors_.at({process.process_id, inode_id});
+}
+
+std::optional<pid_t> LostLockCheck::get_opener_id(const FileHandle& handle) {
+  const auto [element, is_new] = opener_ids_.try_emplace(handle.opener_thread_id);
+  if (is_new && has_address_space(handle.opener_thread_id)) {
+    if (const std::optional<ThreadStatus> status = read_thread_status(handle.opener_thread_id)) {
+      element->second = status->process_id;
+    }
+  }
+  return element->second;
+}
+
+LostLockCheck::OpenerIds LostLockCheck::list_other_openers(const client::Client& client,
+                                                           const HandleTable& handles,
+                                                           InodeId inode_id) {
+  OpenerIds opener_ids;
+  for (const FileUse use : {FileUse::kRead, FileUse::kWrite, FileUse::kExecute}) {
+    for (const uint64_t file_handle : handles.list_handles(inode_id, use)) {
+      if (!client.has_lost_lock(file_handle)) {
+        opener_ids.insert(get_opener_id(*handles.find_handle(file_handle)));
+      }
+    }
+  }
+  return opener_ids;
 }
 
 Result<std::optional<pid_t>> LostLockCheck::find_opener(const FileHandle& handle) {
-  const std::optional<ThreadStatus> opener = read_thread_status(handle.opener_thread_id);
-  if (!opener) {
+  const std::optional<pid_t> opener_id = get_opener_id(handle);
+  if (!opener_id) {
     return std::nullopt;
   }
-  ASSIGN_OR_RETURN(const Descriptors descriptors,
-                   get_descriptors(opener->process_id, handle.inode_id));
-  return descriptors && descriptors->empty() ? std::nullopt : std::optional(opener->process_id);
+  ASSIGN_OR_RETURN(const Descriptors descriptors, get_descriptors({*opener_id}, handle.inode_id));
+  return descriptors && descriptors->empty() ? std::nullopt : opener_id;
 }
 
-Result<bool> LostLockCheck::may_rely_on_handle(const std::vector<pid_t>& process_ids,
-                                               uint64_t file_handle, const FileHandle& handle) {
-  for (const pid_t process_id : process_ids) {
-    ASSIGN_OR_RETURN(Descriptors scanned, get_descriptors(process_id, handle.inode_id));
-    const HandleCandidates unprobed{process_id,
-                                    {required_scan_.device_number, handle.inode_id},
-                                    file_handle,
-                                    std::move(scanned)};
-    const auto candidates = candidates_.try_emplace({process_id, file_handle}, unprobed).first;
-    if (const Descriptors& descriptors = candidates->second.descriptors) {
-      if (!descriptors->empty()) {
-        return true;
+// While the opener has the file open, it represents the descendants that have inherited the handle.
+Result<std::span<const LostLockCheck::Ancestor>> LostLockCheck::list_ancestors(
+    Caller& caller, const FileHandle& handle) {
+  const Ancestry& ancestry = caller.ancestry;
+  std::optional<pid_t> opener_id;
+  if (!ancestry.orphans.empty()) {
+    ASSIGN_OR_RETURN(opener_id, find_opener(handle));
+  }
+  const auto [element, is_new] = caller.ancestors.try_emplace(opener_id);
+  std::vector<Ancestor>& ancestors = element->second;
+  if (!is_new) {
+    return ancestors;
+  }
+  for (const pid_t process_id : ancestry.process_ids) {
+    ancestors.push_back({process_id});
+  }
+  for (const PossibleOrphan& orphan : ancestry.orphans) {
+    for (const pid_t process_id : opener_id ? std::vector{*opener_id} : system::list_processes()) {
+      // The probes of other requests give this process duplicates of the descriptors.
+      if (process_id != getpid() && may_be_former_ancestor(process_id, orphan)) {
+        ancestors.push_back({process_id, orphan.process_id});
       }
+    }
+  }
+  return ancestors;
+}
+
+Result<bool> LostLockCheck::may_rely_on_handle(Caller& caller, uint64_t file_handle,
+                                               const FileHandle& handle,
+                                               const OpenerIds& other_opener_ids) {
+  ASSIGN_OR_RETURN(const std::span<const Ancestor> ancestors, list_ancestors(caller, handle));
+  // A mapping does not show its handle. The opener's counts unless it has another handle of the
+  // file, and an inherited one unless any process has.
+  const std::optional<pid_t> opener_id = get_opener_id(handle);
+  const bool may_inherit_mapping =
+      other_opener_ids.empty() &&
+      (!opener_id || std::ranges::count(ancestors, *opener_id, &Ancestor::process_id) != 0);
+  const bool may_opener_map = !other_opener_ids.contains(opener_id);
+  for (const Ancestor& ancestor : ancestors) {
+    const pid_t process_id = ancestor.process_id;
+    ASSIGN_OR_RETURN(Descriptors scanned, get_descriptors(ancestor, handle.inode_id));
+    const auto mapped = mapped_inode_ids_.find(process_id);
+    const HandleCandidates unprobed{
+        .process_id = process_id,
+        .file = {required_scan_.device_number, handle.inode_id},
+        .file_handle = file_handle,
+        .descriptors = std::move(scanned),
+        // Only a probe may read the mappings.
+        .may_have_mapping =
+            may_postpone_ && (process_id == opener_id ? may_opener_map : may_inherit_mapping) &&
+            (mapped == mapped_inode_ids_.end() || mapped->second.contains(handle.inode_id)),
+        .orphan_id = ancestor.orphan_id};
+    const HandleCandidates& candidates =
+        candidates_.try_emplace({process_id, ancestor.orphan_id, file_handle}, unprobed)
+            .first->second;
+    if (candidates.has_candidate()) {
+      return true;
+    }
+    if (candidates.mapped_inode_ids) {
+      mapped_inode_ids_.try_emplace(process_id, *candidates.mapped_inode_ids);
+    }
+    if (candidates.descriptors) {
       continue;
     }
     // A process that may not be inspected counts if it is the opener, or the caller if none is
     // left.
-    ASSIGN_OR_RETURN(const std::optional<pid_t> opener_id, find_opener(handle));
-    if (process_id == opener_id.value_or(process_ids.front())) {
+    ASSIGN_OR_RETURN(const std::optional<pid_t> owner_id, find_opener(handle));
+    if (process_id == owner_id.value_or(ancestors.front().process_id)) {
       return true;
     }
   }

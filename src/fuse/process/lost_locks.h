@@ -7,11 +7,13 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <tuple>
 #include <utility>
 #include <vector>
 
 #include "base/result.h"
 #include "client/client.h"
+#include "fuse/process/ancestry.h"
 #include "fuse/process/descriptors.h"
 #include "fuse/process/handle_table.h"
 
@@ -24,10 +26,10 @@ class LostLockCheck {
 
   // Fails like Client::check_handle_locks if one of the threads may still rely on a lost lock. A
   // lock does not say which files it protects, so such a thread may change none. That applies to
-  // each process that has a descriptor with the lock's handle, and to its descendants. With
-  // `may_postpone`, it fails with kPostponed instead of scanning a large process. The caller then
-  // runs get_required_scan on another thread, passes the result to record_scan, and repeats the
-  // check.
+  // each process that has a descriptor or a mapping with the lock's handle, and to its descendants.
+  // With `may_postpone`, it fails with kPostponed instead of scanning a large process. The caller
+  // then runs get_required_scan on another thread, passes the result to record_scan, and repeats
+  // the check.
   [[nodiscard]] Result<void> check_threads(const client::Client& client, const HandleTable& handles,
                                            std::span<const pid_t> thread_ids, bool may_postpone);
   [[nodiscard]] const DescriptorScan& get_required_scan() const { return required_scan_; }
@@ -37,18 +39,43 @@ class LostLockCheck {
 
  private:
   using Descriptors = std::optional<std::vector<int>>;
+  using OpenerIds = std::set<std::optional<pid_t>>;  // Results of get_opener_id.
 
-  [[nodiscard]] Result<Descriptors> get_descriptors(pid_t process_id, InodeId inode_id);
-  // Returns the process of the handle's opener, unless it has exited or closed the file.
+  struct Ancestor {
+    pid_t process_id = 0;
+    pid_t orphan_id = 0;  // As in HandleCandidates.
+  };
+
+  struct Caller {
+    Ancestry ancestry;
+    // The results of list_ancestors, by the result of find_opener.
+    std::map<std::optional<pid_t>, std::vector<Ancestor>> ancestors;
+  };
+
+  [[nodiscard]] Result<Descriptors> get_descriptors(const Ancestor& process, InodeId inode_id);
+  // Returns the process of the handle's opener, unless that thread has exited.
+  [[nodiscard]] std::optional<pid_t> get_opener_id(const FileHandle& handle);
+  // Returns the openers of the file's handles without a lost lock.
+  [[nodiscard]] OpenerIds list_other_openers(const client::Client& client,
+                                             const HandleTable& handles, InodeId inode_id);
+  // Like get_opener_id, but also returns nothing if that process has closed the file.
   [[nodiscard]] Result<std::optional<pid_t>> find_opener(const FileHandle& handle);
-  [[nodiscard]] Result<bool> may_rely_on_handle(const std::vector<pid_t>& process_ids,
-                                                uint64_t file_handle, const FileHandle& handle);
+  // Returns the caller's process and its ancestors, and the former ones that may have the handle.
+  [[nodiscard]] Result<std::span<const Ancestor>> list_ancestors(Caller& caller,
+                                                                 const FileHandle& handle);
+  [[nodiscard]] Result<bool> may_rely_on_handle(Caller& caller, uint64_t file_handle,
+                                                const FileHandle& handle,
+                                                const OpenerIds& other_opener_ids);
 
   std::set<uint64_t> known_handles_;  // Those with a lost lock.
   DescriptorScan required_scan_;      // Names their files.
   bool may_postpone_ = false;         // The argument of the current check_threads.
   std::map<std::pair<pid_t, InodeId>, Descriptors> scanned_descriptors_;
-  std::map<std::pair<pid_t, uint64_t>, HandleCandidates> candidates_;  // By process and handle.
+  std::map<pid_t, std::set<InodeId>> mapped_inode_ids_;  // By process.
+  std::map<pid_t, std::optional<pid_t>> opener_ids_;     // By thread.
+  std::map<pid_t, Caller> callers_;                      // By thread.
+  // By process, orphan and handle.
+  std::map<std::tuple<pid_t, pid_t, uint64_t>, HandleCandidates> candidates_;
   // By thread and handle. A request must not fail a repeated check after its mutation.
   std::set<std::pair<pid_t, uint64_t>> passed_checks_;
   bool has_failed_ = false;

@@ -91,6 +91,8 @@ ThreadStatus parse_thread_status(std::istream& stream) {
       status.is_uninterruptible = values.peek() == 'D';
     } else if (field == "Tgid:") {
       values >> status.process_id;
+    } else if (field == "NStgid:") {
+      status.is_namespace_init = line.ends_with("\t1");
     } else if (field == "PPid:") {
       values >> status.parent_process_id;
     } else if (field == "TracerPid:" && read_mask(values) != 0) {
@@ -136,15 +138,6 @@ bool is_thread_runnable(pid_t thread_id) {
     }
   }
   return false;
-}
-
-std::vector<pid_t> list_process_and_ancestors(pid_t thread_id) {
-  std::vector<pid_t> process_ids;
-  for (auto status = read_thread_status(thread_id); status;
-       status = read_thread_status(status->parent_process_id)) {
-    process_ids.push_back(status->process_id);
-  }
-  return process_ids;
 }
 
 bool UserNamespace::has_user_id(uint32_t user_id) const {

@@ -18,7 +18,8 @@ inline constexpr Duration kSleepPollInterval = std::chrono::microseconds(20);
 
 struct ThreadStatus {
   pid_t process_id = 0;
-  pid_t parent_process_id = 0;  // 0 if the parent is outside this PID namespace.
+  pid_t parent_process_id = 0;     // 0 if the parent is outside this PID namespace.
+  bool is_namespace_init = false;  // It has process id 1 in its own PID namespace.
   bool is_runnable = false;
   bool is_uninterruptible = false;  // As in a wait for a page or for the lock of an inode.
   uint32_t file_system_user_id = 0;
@@ -38,8 +39,6 @@ struct ThreadStatus {
 
 // Reads only ThreadStatus::is_runnable, for a scan of all threads. False if the thread is absent.
 [[nodiscard]] bool is_thread_runnable(pid_t thread_id);
-// Returns the process of the thread and its ancestors, or none if it cannot be inspected.
-[[nodiscard]] std::vector<pid_t> list_process_and_ancestors(pid_t thread_id);
 // False once the thread is exiting. Takes no lock of the thread.
 [[nodiscard]] bool has_address_space(pid_t thread_id);
 [[nodiscard]] bool is_exiting_by_signal(pid_t thread_id);

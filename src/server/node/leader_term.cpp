@@ -1,5 +1,6 @@
 #include "server/node/leader_term.h"
 
+#include <algorithm>
 #include <cerrno>
 #include <utility>
 
@@ -17,6 +18,18 @@ namespace epochfs::server {
 namespace {
 
 constexpr Duration kDrainPollInterval = std::chrono::milliseconds(5);
+
+// Removes the replicas whose stores have known damage from the healthy `server_ids`.
+void remove_damaged_servers(const raft::Replica& replica,
+                            google::protobuf::RepeatedField<uint32_t>& server_ids) {
+  const proto::ShardReport report = replica.make_report();
+  for (const proto::StoreHealth& store : report.stores()) {
+    if (store.damaged_interval_count() != 0) {
+      server_ids.erase(std::remove(server_ids.begin(), server_ids.end(), store.server_id()),
+                       server_ids.end());
+    }
+  }
+}
 
 // `epochfs restore` changes only the server's map. The first leader of each shard stores the
 // change.
@@ -346,6 +359,7 @@ void LeaderTerm::dispatch_peer_request(proto::PeerRequest request, PeerResponder
           *(reply.has_status() ? reply.mutable_status()->mutable_healthy_server_ids()
                                : reply.mutable_shard_report()->mutable_healthy_server_ids());
       healthy_ids.Assign(member_ids.begin(), member_ids.end());
+      remove_damaged_servers(replica_, healthy_ids);
       packs_->remove_incomplete_servers(healthy_ids);
       responder(std::move(reply));
     });
@@ -393,6 +407,7 @@ proto::PeerReply LeaderTerm::execute_peer_request(const proto::PeerRequest& requ
 
 proto::ShardReport LeaderTerm::make_report() const {
   proto::ShardReport report = replica_.make_report();
+  remove_damaged_servers(replica_, *report.mutable_healthy_server_ids());
   report.set_map_version(cluster_map_.version());
   report.set_used_bytes(ledger_->get_charged_space().bytes);
   coordinator_->add_session_counts(report);
@@ -407,6 +422,7 @@ proto::ShardStatus LeaderTerm::get_status(const proto::ClusterStatusRequest& req
   for (const ServerId server_id : replica_.get_healthy_member_ids()) {
     status.add_healthy_server_ids(server_id);
   }
+  remove_damaged_servers(replica_, *status.mutable_healthy_server_ids());
   packs_->remove_incomplete_servers(*status.mutable_healthy_server_ids());
   *status.mutable_used() = encode_space(ledger_->get_used_space());
   status.set_saved_bytes((ledger_->get_used_space() - ledger_->get_charged_space()).bytes);

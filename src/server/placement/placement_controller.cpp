@@ -68,14 +68,26 @@ bool has_running_steps(const proto::ClusterMap& map) {
          map.unopened_shard_count() != 0 || !have_all_had_leaders(map);
 }
 
-// A preferred leader that is down is not waited for.
+// A store that release 0.4.0 has repaired does not lead, and only a reference replaces it.
+bool keeps_old_repair(const proto::ShardReport& report, ServerId server_id) {
+  const auto has_origin = [&](ServerId id, proto::StoreOrigin origin) {
+    return std::ranges::any_of(report.stores(), [&](const proto::StoreHealth& store) {
+      return store.server_id() == id && store.has_origin() && store.origin() == origin;
+    });
+  };
+  return has_origin(server_id, proto::STORE_ORIGIN_OLD_REPAIR) &&
+         !has_origin(report.leader_server_id(), proto::STORE_ORIGIN_LOG);
+}
+
+// A preferred leader that is down or cannot lead is not waited for.
 bool have_preferred_leaders(const proto::MembershipStatus& status) {
   for (int shard_id = 0; shard_id < status.cluster_map().shards_size(); ++shard_id) {
     const ServerId preferred_id = status.cluster_map().shards(shard_id).server_ids(0);
     const proto::ShardReport& report = status.shards(shard_id);
     if (!report.has_leader_server_id() ||
         (report.leader_server_id() != preferred_id &&
-         status.servers(static_cast<int>(preferred_id)).is_reachable())) {
+         status.servers(static_cast<int>(preferred_id)).is_reachable() &&
+         !keeps_old_repair(report, preferred_id))) {
       return false;
     }
   }

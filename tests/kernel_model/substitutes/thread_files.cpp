@@ -89,6 +89,8 @@ std::optional<std::string> make_thread_file(const Thread& thread, std::string_vi
 // Returns a path that is absent, because only open_thread_file is modeled.
 std::string get_thread_path(pid_t /*thread_id*/, std::string_view /*name*/) { return {}; }
 
+std::vector<pid_t> list_processes() { return {}; }
+
 std::vector<pid_t> list_other_threads() { return kernel_model::list_thread_ids(); }
 
 std::ifstream open_thread_file(pid_t thread_id, std::string_view name) {

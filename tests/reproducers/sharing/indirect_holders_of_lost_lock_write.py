@@ -1,0 +1,100 @@
+"""Orphans of the holder of a lost lock, and holders through a mapping, change files.
+
+Trigger: each process below waits while its mount is cut off and another mount takes the locks. It
+then creates a directory.
+Expected: EIO for each holder and descendant, and success for each unrelated process
+(docs/processes.md#lost-locks). With --daemon, the only holder's orphan has its own session.
+With --control, no lock is lost, and all succeed.
+"""
+
+import ctypes
+import fcntl
+import mmap
+import os
+import sys
+import time
+
+from support.cluster import start_cluster
+from support.files import LIBC, get_outcome, write_file
+from support.processes import require_within
+from support.runner import IS_CONTROL, run_reproducer
+
+# The kernel records the start of a process in ticks of 10 ms.
+START_INTERVAL_SECONDS = 0.03
+
+
+def run_steps(name, steps, lock_path, signal_directory):
+    for step in steps.split():
+        if step == "open":
+            descriptor = os.open(lock_path, os.O_RDWR)
+        elif step == "lock":
+            fcntl.flock(descriptor, fcntl.LOCK_SH)
+        elif step == "map":
+            LIBC.mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+        elif step == "close":
+            os.close(descriptor)
+        elif step == "setsid":
+            os.setsid()
+        elif step == "setpgid":
+            os.setpgid(0, 0)
+        elif os.fork():
+            if step == "fork":
+                os.wait()
+                time.sleep(600)
+            return
+    (signal_directory / f"{name}.started").touch()
+    require_within((signal_directory / "resumed").exists, 120)
+    outcome = get_outcome(os.mkdir, f"{lock_path}.{name}")
+    (signal_directory / f"{name}.outcome").symlink_to(outcome)
+
+
+# The child continues after "fork" and "orphan". Its parent exits after "orphan".
+EARLIER_CASES = {"earlier_orphan": ("orphan", "ok")}
+CASES = {
+    "orphan": ("open lock fork close orphan", "EIO"),
+    "orphan_with_own_group": ("open lock fork close orphan setpgid", "EIO"),
+    "orphan_of_exited_group_leader": ("open lock fork close setpgid orphan", "EIO"),
+    "orphan_beneath_group_leader": ("open lock fork close setpgid fork orphan", "EIO"),
+    "orphan_beneath_session_leader": ("open lock fork close setsid fork orphan", "EIO"),
+    "orphan_of_daemon": ("fork open lock setsid orphan fork close orphan", "EIO"),
+    "mapping": ("open lock map close", "EIO"),
+    "inherited_mapping": ("open lock map close fork", "EIO"),
+    "mapping_of_daemon": ("fork open lock map close setsid orphan", "EIO"),
+    "mapping_of_zombie": ("open lock map close orphan setsid", "EIO"),
+    "sibling": ("", "ok"),
+    "sibling_with_own_mapping": ("open map close", "ok"),
+    "orphan_of_other_group": ("setpgid fork orphan", "ok"),
+    "orphan_of_other_session": ("fork setsid orphan", "ok"),
+}
+DAEMON_CASES = {"daemon": ("open lock fork close setsid orphan", "EIO")}
+
+
+def run_case():
+    cases = DAEMON_CASES if "--daemon" in sys.argv else EARLIER_CASES | CASES
+    lock_names = {name: name.removeprefix("sibling_with_own_") for name in cases}
+    with start_cluster("--servers=1", "--sites=2", "--lease=3s", "-o", "busy_poll=0") as cluster:
+        directory = cluster.work_directory
+        for name in set(lock_names.values()):
+            write_file(cluster.get_path(1, name), b"x")
+        for name, (steps, _) in cases.items():
+            lock_path = cluster.get_path(0, lock_names[name])
+            cluster.start_caller(run_steps, name, steps, lock_path, directory)
+            require_within((directory / f"{name}.started").exists)
+            time.sleep(START_INTERVAL_SECONDS)
+        if not IS_CONTROL:
+            cluster.partition_nodes("site-0")
+            for name in set(lock_names.values()):
+                fcntl.flock(os.open(cluster.get_path(1, name), os.O_RDWR), fcntl.LOCK_EX)
+            cluster.heal_partitions()
+            require_within(lambda: cluster.count_locks("lost"), description="the loss of the locks")
+        (directory / "resumed").touch()
+        wrong_outcomes = {}
+        for name, (_, expected) in cases.items():
+            require_within((directory / f"{name}.outcome").is_symlink)
+            outcome = os.readlink(directory / f"{name}.outcome")
+            if outcome != ("ok" if IS_CONTROL else expected):
+                wrong_outcomes[name] = outcome
+        return {}, wrong_outcomes
+
+
+run_reproducer(run_case)
