@@ -18,6 +18,7 @@
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
 #include "fuse/process/call_registers.h"
+#include "fuse/process/process_memory.h"
 #include "fuse/process/thread_status.h"
 #include "fuse/process/write_calls.h"
 
@@ -238,12 +239,34 @@ Result<void> WriteCoherence::classify_fill(Request& fill) {
       state.gated_thread_ids.erase(state.gated_thread_ids.begin());
     }
     state.gated_thread_ids.insert(fill.thread_id);
-  } else if (const bool is_splice = call.is_read && !call.has_buffer;
-             !has_read || is_page_fault || is_splice) {
-    pid_t& thread_id =
-        state.ungated_thread_ids.try_emplace(is_splice ? fill.file_handle : 0, fill.thread_id)
-            .first->second;
-    thread_id = thread_id == fill.thread_id ? thread_id : 0;
+    return {};
+  }
+  const auto record_thread = [this, inode_id = fill.file_id,
+                              filling_id = fill.thread_id](uint64_t file_handle) {
+    if (const auto current = append_states_.find(inode_id); current != append_states_.end()) {
+      pid_t& thread_id =
+          current->second.ungated_thread_ids.try_emplace(file_handle, filling_id).first->second;
+      thread_id = thread_id == filling_id ? thread_id : 0;
+    }
+  };
+  if (is_page_fault || fill.thread_id == 0) {
+    record_thread(0);
+  } else if ((call.is_read && !call.has_buffer) ||
+             (!has_read && call.kind == SystemCallKind::kRunning)) {
+    record_thread(fill.file_handle);
+  } else if (!has_read) {
+    // It is a read-ahead, whose pages only a mapping can use without a GETATTR.
+    const auto is_mapped = std::make_shared<bool>();
+    kernel_.run_inspection(
+        [is_mapped, inode_id = fill.file_id, thread_id = fill.thread_id] {
+          *is_mapped = std::ranges::count(list_mappings(thread_id), inode_id,
+                                          &MemoryMapping::inode_number) != 0;
+        },
+        [is_mapped, record_thread] {
+          if (*is_mapped) {
+            record_thread(0);
+          }
+        });
   }
   return {};
 }
