@@ -1,6 +1,6 @@
 # Bug 3088: deleted inodes stay allocated
 
-Status: open.
+Status: partly fixed.
 
 Found by an independent tester (a model), in 0.4.0.
 
@@ -8,11 +8,27 @@ Found by an independent tester (a model), in 0.4.0.
 
 Deleted inodes stay allocated after two mounts have moved directories concurrently.
 
+## Cause
+
+A readable placeholder holds a reference to its object until the kernel forgets the placeholder, which happens only at the next lookup of its name. `release_orphan` looked for the
+object's own id, which the kernel had already forgotten.
+
+## Fix
+
+At the second report of an orphan, its placeholders drop their references and answer no further request.
+
 ## Failed attempt
 
-`release_orphan` acts only on the first two reports of a directory. Pruning its idle subtree at each later report, and repeating the lookup at each power of two, left 3 inodes allocated in one run
-of the script. That was undone.
+Pruning the idle subtree of a directory at each later report, and repeating its lookup, left 3 inodes allocated in one run of the script. That was undone.
+
+## What remains
+
+One file stayed allocated in 2 of 72 runs of the script.
 
 ## Tests
 
 `tests/reproducers/mount/deleted_inodes_stay_allocated.py`
+
+## Cost
+
+Such an inode is freed after about 4 s. Each reported orphan scans the mount's readable placeholders.

@@ -98,6 +98,7 @@ class NameCoherence : CoherenceContext {
     return readable_placeholders_.at(placeholder_id).kernel_copy;
   }
   void forget_placeholder(InodeId placeholder_id);
+  void release_placeholders(InodeId orphan_id);
   [[nodiscard]] bool is_moving(InodeId directory_id) const {
     return moving_directory_ids_.contains(directory_id);
   }
@@ -144,6 +145,7 @@ class NameCoherence : CoherenceContext {
   struct ReadablePlaceholder {
     InodeId inode_id = 0;
     KernelInode kernel_copy;  // Only its reported owner and ACL are set.
+    uint32_t orphan_report_count = 0;
   };
 
   // The name at which a call has found a moved directory, so that the kernel may restart it.

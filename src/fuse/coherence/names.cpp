@@ -353,6 +353,7 @@ void NameCoherence::record_cleared_mode_bits(InodeId inode_id) {
 // lookup cannot: the kernel drops the old dentry with its subtree when the result differs. It needs
 // leases on the path, so it is made only if the cheaper request has had no effect.
 void NameCoherence::release_orphan(InodeId inode_id) {
+  release_placeholders(inode_id);
   KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode == nullptr) {
     return;

@@ -180,4 +180,19 @@ void NameCoherence::forget_placeholder(InodeId placeholder_id) {
   client_->drop_references(readable_placeholders_.extract(placeholder_id).mapped().inode_id, 1);
 }
 
+// The kernel keeps the dentry of a placeholder until its name is looked up again. Two reports are
+// seconds apart, so the call that needed it has used it by then. Later requests get ESTALE.
+void NameCoherence::release_placeholders(InodeId orphan_id) {
+  std::vector<InodeId> placeholder_ids;
+  for (auto& [placeholder_id, placeholder] : readable_placeholders_) {
+    if (placeholder.inode_id == orphan_id && ++placeholder.orphan_report_count > 1) {
+      placeholder_ids.push_back(placeholder_id);
+    }
+  }
+  for (const InodeId placeholder_id : placeholder_ids) {
+    PROBE("fuse.placeholder_of_orphan_released");
+    forget_placeholder(placeholder_id);
+  }
+}
+
 }  // namespace epochfs::fuse
