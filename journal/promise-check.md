@@ -309,3 +309,11 @@ The four shapes are those above. No run was repeated or discarded.
 
 The kernel model found further rare races in the page cache after both commits, so an hour on real mounts
 does not reach those.
+
+## Other long runs
+
+| Run of the promise checker | Size | Result |
+|---|---|---|
+| Three local clusters: with edges, without edges, and with membership changes (6dd348a) | One hour each; 955,608 mutations | No violation |
+| One with a small capacity (6dd348a) | One hour; 277,749 mutations | Failed: after an office cut, three calls of `ftruncate` [returned `EIO`](../docs/kernel-caches.md#shared-writable-mappings) although nothing was discarded |
+| 11 machines, 40 ms between the office and the servers, with two-way and one-way partitions, power loss and lost mounts (c0b7a0e) | 8 minutes; 19,686 mutations, 40 faults | No violation, and `fsck` was clean |

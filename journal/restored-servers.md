@@ -70,8 +70,7 @@ limit. Replacing it in every term would fail clients after a restore that lost n
 
 ## Limits
 
-- A mount fails without a restore if it presents a position that is 65,536 terms old. It was cut off
-  that long, or its session on an added shard has lasted as many terms of the root shard.
+- A mount failed without a restore if it presented a position that was 65,536 terms old. Since bug 89, a shard keeps the record of every term.
 - Until it reaches the restored servers, a mount answers from its cache for the rest of its lease.
 - A mount of release 0.1.0 presents no position.
 - Edges keep the uncommitted epochs of sessions that the copy does not know, until they are emptied.

@@ -1,6 +1,6 @@
 # Snapshots
 
-**Not implemented, prototyped or measured.** [C] marks statements read in the code at format version 4.
+**This design was written before its code.** Release 0.4.0 could create snapshots, but not read them, so their creation is [off](bugs/bug-3047-snapshot-command-is-enabled.md). [C] marks statements read in the code at format version 4.
 Everything else is only reasoned. Files are under `src/server/`.
 
 ## Problem

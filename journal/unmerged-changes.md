@@ -8,7 +8,7 @@ git show 0f48f26f:drafts/quotas.patch | git am -3
 
 | Patch | Content |
 |---|---|
-| `workspaces` | The commands `snapshot`, `clone` and `remove` |
+| `workspaces` | The commands `snapshot`, `clone` and `remove`. Release 0.4.0 had a part of `snapshot`; see bug 3047. |
 | `calls` | Speed of the kernel's requests |
 | `packs` | Turns [packs](packs.md) on. Its six replaced tests need an independent review. |
 | `quotas` | Quotas, without clones and removals. A new cluster starts with its upgrade finalized. |

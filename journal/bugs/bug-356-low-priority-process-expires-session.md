@@ -36,3 +36,6 @@ The daemon preempts such a thread every 100 ms.
 Only the thread that is preempted inside a system call remains, and it has no script. The kernel applies a reply in the caller's thread, after
 `request_wait_answer` (fs/fuse/dev.c), and reports nothing. So no daemon can avoid the wait for a thread that has a reply. The wait for an
 unrelated thread is not a limit of the kernel: it comes from `run_after_all_threads`, which proves that a resize is stalled.
+
+It has no expected failure. A script would have to preempt a thread at a chosen point of a system call, and then deny it every CPU. `SCHED_IDLE` leaves it a
+share, and a frozen cgroup stops a thread only on its way back to user mode. No test in the kernel model was tried.

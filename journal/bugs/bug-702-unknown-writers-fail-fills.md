@@ -32,3 +32,4 @@ up to two probes of 1 s each.
 ## Since the daemon needs root
 
 `tests/reproducers/programs/read_beside_asynchronous_writers_gives_eio.py` replaces that script. It writes through io_uring, or with `--i386` as a 32-bit program.
+With the fix undone, it passed in 6 of 6 runs, so no script guards that fix now. The daemon probably identifies those calls as writes.
