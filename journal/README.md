@@ -111,6 +111,7 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 - [Last checks of 0.3.0](final-checks.md)
 - [Checks of 0.4.0](checks-0.4.0.md)
 - [Checks of 0.4.1](checks-0.4.1.md)
+- [Audit of 0.4.0's journal and history](audit-0.4.1.md)
 - [The known issues of 0.3.0](known-issues-0.3.0.md)
 - [A stock system under QEMU](stock-system.md)
 - [The duration of test.sh](test-time.md)

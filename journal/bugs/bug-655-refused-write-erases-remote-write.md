@@ -29,7 +29,8 @@ pending for the next job. So no recall or `syncfs` ends without that page.
 run with it.
 
 `tests/reproducers/programs/misplaced_append_erases_saved_remote_write.py` lost the write in 3 of 5 runs before, and in 0
-of 6 after.
+of 6 after. It no longer shows that second cause. `EventOrder.AnEarlierDropWaitsForTheLastPageOfAStalledAppend` fails if the earlier callbacks
+run after the job that omits the page.
 
 ## Cost
 

@@ -32,8 +32,9 @@ class RecordingKernel final : public Kernel {
   void raise_size(InodeId, uint64_t, Task) override {}
   void invalidate_inode(InodeId) override {}
   void invalidate_inodes(std::vector<InodeId>, std::vector<pid_t>, InodeListCallback) override {}
-  void invalidate_pages(InodeId, std::vector<ByteRange>, bool, std::vector<pid_t>,
+  void invalidate_pages(InodeId, std::vector<ByteRange> ranges, bool, std::vector<pid_t>,
                         Task on_done) override {
+    last_page_range = ranges.empty() ? last_page_range : ranges.back();
     page_jobs.push_back(std::move(on_done));
   }
   void write_back_pages(InodeId, std::function<void(bool)>) override {}
@@ -67,6 +68,7 @@ class RecordingKernel final : public Kernel {
   mutable std::vector<pid_t> inspected_thread_ids;
   std::vector<Refresh> refreshes;
   std::vector<Task> page_jobs;
+  ByteRange last_page_range;
   std::vector<Task> inspections;
 };
 
@@ -222,6 +224,28 @@ TEST_F(EventOrder, AFillAfterATruncationWaitsForTheNewSizeWhileAnEarlierRefreshH
 }
 
 // linkat of a descriptor uses the kernel's mode without a request.
+// The append may have locked its last page, so its own job omits that. But the page may be dirty.
+TEST_F(EventOrder, AnEarlierDropWaitsForTheLastPageOfAStalledAppend) {
+  coherence_.get_writes().open_file(kWriterThreadId, file_id_, O_RDWR);
+  ASSERT_OK(writer_.run_attempt([&](client::Operation& operation) {
+    return coherence_.get_pages().reserve_pages(operation, file_id_, {0, 8 * kKiB});
+  }));
+  bool is_dropped = false;
+  coherence_.get_pages().drop_pages(file_id_, {0, 8 * kKiB}, [&] { is_dropped = true; });
+  const RequestPointer append =
+      start_request(kWriterThreadId, {RequestKind::kCachedWrite, file_id_, {100, 5 * kKiB}});
+  coherence_.get_pages().drop_unlocked_pages(*append);
+  EXPECT_EQ(kernel_.last_page_range.end, 4 * kKiB);
+  ByteRange dropped_range;
+  while (!is_dropped) {
+    ASSERT_THAT(kernel_.page_jobs, testing::Not(testing::IsEmpty()));
+    dropped_range = kernel_.last_page_range;
+    std::exchange(kernel_.page_jobs, {}).back()();
+    cluster_.run_for(std::chrono::milliseconds(1));
+  }
+  EXPECT_EQ(dropped_range.end, 8 * kKiB);
+}
+
 TEST_F(EventOrder, ADirectWriteRepeatsAnIgnoredRefreshOfItsClearedSetIdBit) {
   ASSERT_OK(writer_.set_attributes("/d/file", {.mode = S_ISUID | 0777U, .size_bytes = 4}));
   const KernelAttributes old_attributes = [&] {
