@@ -87,3 +87,75 @@ Another independent reviewer (a model) read the changes from 76b55585 to 003011f
 ### Source
 
 The reviewer also read most of the changes of `src/`, and found bug 3340. Bugs 3222 and 3340 are open without a test that CI runs.
+
+## Third review
+
+A third independent reviewer (a model) read the changes from 003011f8 to b87f2d1a, and compared the new scripts with the testers' originals. It also ran nothing.
+
+### Objections of the second review
+
+| Objection | State |
+|---|---|
+| `cut_office_stalls_unrelated_directory_renames.py` | 8c4e077f requires the answer and the new path during the cut again. It is still a `race`. |
+| `test_a_use_of_the_old_name_during_a_rename_keeps_the_mounts` | Settled by 8c4e077f. `statvfs` may no longer give `EINTR`. |
+| `AnUnidentifiedCallIsRefusedBesideAMapping` | Settled by 4a22ac52, as `AnUnidentifiedExtensionZeroesNoDataOfAnotherMount`. |
+| `transient_compaction_error_blocks_all_replicas.py` | Restored. A limit on the file size now keeps the earlier compaction from completing. |
+| Bugs 3222 and 3340 have no test | Settled. Bug 3222 has two expected failures, and the script of bug 3340 must pass. |
+
+### Weaker than before
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| d6d76c9d | The stage `kernels` | A guest has one CPU and an instruction clock, instead of eight CPUs and the host's clock. | A change of timing, for a defect of QEMU. No race between CPUs on Linux 6.1 or 6.12 is tested any more. Three scripts take a real-time priority to keep their queues full. |
+| d6d76c9d | The same | Periodic write-back is off except in one test, and the cluster tests raise `min_ratio`. | The first prevents a false pass. The second removes the repeated write-backs of a new mount on Linux 6.12, which users get. |
+| d6d76c9d | `test_sync_saves[relay]` | The guests no longer run it. | Justified: `auto` selects the relay on those kernels. |
+| 5988555f | `direct_io_uring_writes_overwrite_each_other.py --fcntl` | A later write may give `ESTALE`. The script was an expected failure, and must now pass. | An exempted error, which is a recorded cost of bug 3221. Each successful write must still be in the file. |
+| 499c9764 | `copy_from_damaged_leader_erases_intact_copies.py` | Unlike the original, it requires neither the rebuild nor the writes while server 2 is down. `rebuild_delay` is 10 s instead of 14 s. | Justified: the fix of bug 3446 makes the shard wait. The check of the data is unchanged. But a slow run without the fix passes too, so `RaftDamageDuringCopy` is the reliable test. |
+| d3f88d4e | `replacement_erases_replicas_before_repair.py` | It has 120 files instead of the original's 1,000. | A smaller workload, which showed bug 3448 in only 1 of 2 runs. The original passed once with the fix. `VoterStaysUntilTheRemainingOnesAreRepaired` is deterministic. |
+
+### As strict or stricter
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| Several | The scripts of bugs 595, 1001, 3019, 3026, 3041, 3052, 3053, 3075, 3076, 3079, 3086, 3087, 3309, 3310, 3332 and 3334 | They were `open` or a `race`, and must now pass. | Stricter. The scripts are unchanged. |
+| 6d794e36, b302bd6f | The scripts of bugs 3037, 3313 and 3325 | Two became expected failures, and one permitted `ESTALE`. | Equal, because later commits have undone all three changes. |
+| d2586648 | `AnAsynchronousWriteBeyondTheOverdraftChangesOnlyItsCount` | It is enabled, and frees space after two minutes. | Stricter than a disabled test. It accepts the wait that is a recorded cost of bug 651. |
+| d2586648 | `check_store_to_each_part` | It also stores to the parts that precede the returned count. | Equal. Its assertion counts one store for each part. |
+| 1ad8588d | `TheFirstPageFaultDoesNotShowAMisplacedAppend` | It is an expected failure instead of disabled. | Stricter. |
+| 499c9764 | `VerificationFindsDamageInTheManifest` | Two tests replace it. | Stricter. The manifest must be restored exactly, and a missing one still needs a replacement. |
+| 4cbae0dd | `test_the_watchdog_needs_no_process_for_each_dirty_file` | It selects the watchdog by name. | Equal. The daemon has a second child. |
+| 8c4e077f | `test_getdents_of_a_removed_directory_fails`, `parent_stays_old_beneath_unlistable_directory.py` | Their set-up is shared. | Equal. |
+| Several | The kernel model, `FakeLedger`, `read_faults.cpp` and the support modules | They have new hooks, faults and methods. | Equal. No existing case uses them, and no seed makes another random draw. |
+| Several | Five existing scripts, and `unreadable_store_metadata_stops_server.py` | They have more variants. | Stricter. The default cases are unchanged. |
+| Several | The other scripts from testers | One differs from its original, by a line break. | Equal. |
+
+### New tests that can pass without their case
+
+| Test | Gap |
+|---|---|
+| `test_write_of_the_device_saves_dirty_pages` | `suppress(OSError)` also covers the `fsync`. If that fails, the daemon is not killed, and the `close` saves the page. |
+| `mount_status_calls_damaged_replica_healthy.py` | It only compares two reports, which the same code now filters. It passes if both call the damaged replicas healthy. |
+| `cut_reader_delays_writer.py`, `hard_link_in_cut_office_blocks_writer.py --descriptor` | Each is a `race` although it forces its schedule, so CI would not notice a fix. |
+
+### Results that depend on timing
+
+No new `open` script needs a race to show its bug. These `fixed` scripts can fail on a slow machine without a defect:
+
+| Script | Limit |
+|---|---|
+| `unreadable_store_metadata_stops_server.py` | 20 s for the retries of a read, the retirement and a new copy. |
+| `copy_from_damaged_leader_erases_intact_copies.py` | 25 s from the start of server 2 to the end of the read, and 20 s for a write of 60 MiB. |
+| `lagging_follower_stalls_repair.py` | 30 s for the repairs of 4 MiB, beside a copy of 70 MiB. |
+| `status_wait_never_ends_beside_old_repair.py` | 25 s for `--wait`. |
+
+The scripts of bugs 595, 702, 3052, 3053, 3332 and 3334 run random schedules, so a failure of one is a defect even if it does not repeat.
+
+### Source
+
+The reviewer also read the changes of `src/` since 395c1682, and found no break of the rolling upgrade. It suspects these defects, and has reproduced none:
+
+- A mount forgets the revocations that an earlier mount has stored in a subdirectory `remount-N`.
+- Deferred write-backs have no memory limit, and a recall discards even those that the append cannot have reached.
+- An edge deletes a retired log that could still be restored, if the replacement is damaged too.
+- The link `retired-log` outlives a rollback to 0.4.0, so a later start can replace a replica's current log.
+- A new `IDENTITY` or `FORMAT` ends the status of a store as a reference.
