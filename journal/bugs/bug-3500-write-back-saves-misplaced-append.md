@@ -18,6 +18,9 @@ learns them from the WRITE, which the kernel sends after the write-backs of its 
 
 Such a write-back is answered at once, and stays a held request until the WRITE has arrived. Saves, direct reads and recalls wait for it, and a fill gets its data.
 
+A reviewer (a model) found that the first version also deferred pages below the old size, and kept each repeated write-back of a page. Now only pages beyond the
+smallest size that the kernel may have had are deferred, each once.
+
 ## Tests
 
 `tests/reproducers/programs/first_store_saves_misplaced_append.py`, also with `--recall`. Each lost the whole record in 2 of 2 runs before the fix.
@@ -27,6 +30,7 @@ Such a write-back is answered at once, and stays a held request until the WRITE 
 ## Cost
 
 A `close` of the storing descriptor waits for that append. If the append sleeps on its own buffer while another mount needs the file, the stores are discarded with `EIO`, and the mount needs `recover`.
+Those pages are outside `memory_limit` while the append sleeps.
 
 ## Rejected fixes
 

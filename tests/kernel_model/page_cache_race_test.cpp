@@ -482,6 +482,18 @@ TEST_P(PageCacheRace, AWriteBackThatOvertakesAMisplacedAppendOmitsItsBytes) {
   check_store_during_misplaced_append([] {});
 }
 
+TEST_P(PageCacheRace, RepeatedWriteBacksOfAPageAreDeferredOnce) {
+  check_store_during_misplaced_append([&] {
+    for (const char value : {'x', 's'}) {
+      store_byte(0, value);
+      write_back_pages(file_.get_inode(), kAllPageIndexes);
+      wait_for_write_back(file_.get_inode(), kAllPageIndexes);
+    }
+    EXPECT_THAT(mount_.get_coherence().get_requests().get_held_requests(file_.get_inode().id),
+                testing::SizeIs(1));
+  });
+}
+
 TEST_P(PageCacheRace, AFillHasTheStoresOfADeferredWriteBack) {
   check_store_during_misplaced_append([&] {
     invalidate_pages(file_.get_inode(), kAllPageIndexes);

@@ -8,12 +8,26 @@
 #include <algorithm>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
 #include "fuse/coherence/page_ranges.h"
 
 namespace epochfs::fuse {
+namespace {
+
+void copy_overlap(uint64_t source_offset, std::string_view source, uint64_t target_offset,
+                  std::string& target) {
+  if (const std::optional<ByteRange> part =
+          intersect_ranges({source_offset, source_offset + source.size()},
+                           {target_offset, target_offset + target.size()})) {
+    source.copy(&target[part->begin - target_offset], part->end - part->begin,
+                part->begin - source_offset);
+  }
+}
+
+}  // namespace
 
 // Returns the append whose unknown bytes `write_back` may contain, or null.
 const Resize* WriteCoherence::find_overtaken_append(const Request& write_back) const {
@@ -26,11 +40,22 @@ const Resize* WriteCoherence::find_overtaken_append(const Request& write_back) c
 
 void WriteCoherence::defer_write_back(const Request& write_back, std::string_view data) {
   PROBE("fuse.write_back_deferred");
+  ++inodes_.find_inode(write_back.file_id)->change_count;
+  // Repeated write-backs of a page need no further memory.
+  std::vector new_ranges{write_back.range};
+  for (const RequestPointer& other : requests_.get_held_requests(write_back.file_id)) {
+    if (other->is_deferred()) {
+      copy_overlap(write_back.range.begin, data, other->range.begin, other->deferred_data);
+      subtract_range(new_ranges, other->range);
+    }
+  }
+  if (new_ranges.empty()) {
+    return;
+  }
   const auto deferred = std::make_shared<Request>();
   static_cast<RequestArguments&>(*deferred) = write_back;
   deferred->arrival_sequence = write_back.arrival_sequence;
   deferred->deferred_data = data;
-  ++inodes_.find_inode(write_back.file_id)->change_count;
   resizes_.watch_announced_write(write_back.file_id);
   std::ignore = requests_.poll_request(*deferred);
 }
@@ -94,15 +119,8 @@ bool WriteCoherence::has_due_write_back(InodeId inode_id) const {
 
 // The append may sleep on `fill`, which therefore gets the content that its pages had.
 void WriteCoherence::add_deferred_data(const Request& fill, std::string& data) const {
-  const uint64_t offset = fill.range.begin;
   for (const RequestPointer& request : requests_.get_held_requests(fill.file_id)) {
-    if (const std::optional<ByteRange> part =
-            request->is_deferred()
-                ? intersect_ranges(request->range, {offset, offset + data.size()})
-                : std::nullopt) {
-      request->deferred_data.copy(&data[part->begin - offset], part->end - part->begin,
-                                  part->begin - request->range.begin);
-    }
+    copy_overlap(request->range.begin, request->deferred_data, fill.range.begin, data);
   }
 }
 

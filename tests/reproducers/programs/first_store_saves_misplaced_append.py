@@ -5,6 +5,7 @@ and waits for the rest of its buffer. Meanwhile a new mapping stores to that pag
 back. With --recall, the other mount then reads the file before the append continues.
 Expected: the other mount's record has no byte of the append. After the recall, it has the store,
 or fsync fails. With --exact, the mapping shows that record, and the store stays in it.
+With --earlier-page, the store is below the old size, and must be saved even after the recall.
 Control: the mapping only loads from the page.
 """
 
@@ -32,9 +33,10 @@ def run_case():
         write_file(cluster.get_path(1, "file"), b"x" * PAGE_BYTES)
         append = BlockedAppend(cluster, b"w" * 2 * PAGE_BYTES, save_record, PAGE_BYTES)
         mapping = mmap.mmap(append.descriptor, 2 * PAGE_BYTES)
+        mapping.madvise(mmap.MADV_RANDOM)
         loaded_byte = mapping[PAGE_BYTES : PAGE_BYTES + 1]
         if not IS_CONTROL:
-            mapping[PAGE_BYTES] = ord("s")
+            mapping[0 if "--earlier-page" in sys.argv else PAGE_BYTES] = ord("s")
         assert LIBC.sync_file_range(append.descriptor, c_long(0), c_long(0), WRITE_AND_WAIT) == 0
         if "--recall" in sys.argv:
             os.pread(append.remote_descriptor, 1, 0)
@@ -42,6 +44,8 @@ def run_case():
         outcomes = (append.outcome.result(), get_outcome(os.fsync, append.descriptor))
         content = os.pread(append.remote_descriptor, 4 * PAGE_BYTES, PAGE_BYTES)
         intact_bytes = content.count(b"r", 1, PAGE_BYTES)
+        if "--earlier-page" in sys.argv:
+            return (b"s", "ok"), (os.pread(append.remote_descriptor, 1, 0), outcomes[1])
         if "--exact" in sys.argv:
             return (b"r", b"s"), (loaded_byte, content[:1])
         if "--recall" in sys.argv:
