@@ -1,0 +1,2 @@
+add_library(epochfs_test_startup OBJECT default_logger.cpp)
+target_link_libraries(epochfs_test_startup PUBLIC epochfs_base)
