@@ -17,7 +17,7 @@ mount. So the daemon received nothing before the call returned.
 
 `cleanup_mnt` has one more step that waits for a file system: it closes each process accounting file that was opened through that mount (`acct_pin_kill` in `kernel/acct.c`).
 That close sends a FLUSH, and the file does not keep the mount busy. The child process `unmount-hook` therefore makes a file without a name the accounting file of its own PID namespace.
-The daemon treats the FLUSH like DESTROY. It fails the STATFS of that file, so the kernel writes no record, and the machine's own accounting is unaffected.
+The daemon treats the FLUSH as a save. It fails the STATFS of that file, so the kernel writes no record, and the machine's own accounting is unaffected.
 
 The hook covers the daemon's mount point. The unmount of a copy waits only if it is the last mount, as on any file system. `mount -o remount,ro` without the helper saves, and ends the hook.
 
@@ -36,4 +36,4 @@ The hook covers the daemon's mount point. The unmount of a copy waits only if it
 ## Cost
 
 One sleeping process and one PID namespace for each writable mount. The hook needs `CAP_SYS_PACCT` and `CONFIG_BSD_PROCESS_ACCT`, which Debian's kernels have; otherwise the daemon logs a warning.
-`umount -l` of an unused mount point now also waits for a save beside a copy.
+Bug 3427 has the cost for `umount -l`.

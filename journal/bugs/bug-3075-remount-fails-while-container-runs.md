@@ -15,7 +15,7 @@ The old daemon keeps the lock of the state directory, and the package's helper h
 ## Fix
 
 A daemon records its mount point in the state directory. If the lock stays held for 10 s by a daemon of the same mount point, or by one of an older release, the new daemon
-uses the subdirectory `remount-N`. It copies only the revocations. The next daemon that locks the state directory itself deletes the caches of unused subdirectories.
+uses the subdirectory `remount-N`. They share only the revocations (bug 3426). A later daemon deletes the caches of unused subdirectories.
 Two mount points with one state directory are still refused, and the mount point is checked again after the wait.
 
 ## Tests

@@ -8,6 +8,7 @@
 #include <xxhash.h>
 
 #include <chrono>
+#include <fstream>
 #include <sstream>
 #include <thread>
 
@@ -84,12 +85,19 @@ Result<StateDirectory> StateDirectory::open_path(const std::filesystem::path& pa
     std::this_thread::sleep_for(kLockRetryInterval);
     state = lock_directory(path);
   }
-  if (state) {
-    state->record_mount_path({});
-    state->remove_unused_subdirectory_caches();
+  std::filesystem::path candidate_path = path;
+  for (int number = 1; is_locked(state) && may_have_been_mounted_at(candidate_path, mount_path);
+       ++number) {
+    spdlog::warn("the daemon of an earlier mount still uses {:?}", candidate_path.string());
+    candidate_path = get_subdirectory_path(path, number);
+    state = lock_directory(candidate_path);
   }
-  return is_locked(state) && may_have_been_mounted_at(path, mount_path) ? lock_subdirectory(path)
-                                                                        : std::move(state);
+  if (state) {
+    std::ofstream(state->path_ / kMountPathFileName).close();  // A sync would delay it.
+    state->top_path_ = candidate_path == path ? state->path_ : state->path_.parent_path();
+    state->collect_unused_subdirectories();
+  }
+  return state;
 }
 
 Result<StateDirectory> StateDirectory::lock_directory(const std::filesystem::path& path) {
@@ -111,28 +119,17 @@ Result<StateDirectory> StateDirectory::lock_directory(const std::filesystem::pat
                     "state directory {:?} is in use by another mount", path.string());
 }
 
-Result<StateDirectory> StateDirectory::lock_subdirectory(const std::filesystem::path& path) {
-  Result<StateDirectory> state = lock_directory(get_subdirectory_path(path, 1));
-  for (int number = 2; is_locked(state); ++number) {
-    state = lock_directory(get_subdirectory_path(path, number));
-  }
-  if (!state) {
-    return state;
-  }
-  spdlog::warn("the daemon of an earlier mount still runs; using state directory {:?}",
-               state->path_.string());
-  // Without them, the new mount would trust a revoked server.
-  if (const auto text = read_whole_file(path / state->get_revocation_path().filename())) {
-    RETURN_IF_ERROR(replace_file(state->get_revocation_path(), *text));
-  }
-  return state;
-}
-
-void StateDirectory::remove_unused_subdirectory_caches() const {
+void StateDirectory::collect_unused_subdirectories() const {
   std::error_code error;
-  for (int number = 1; exists(get_subdirectory_path(path_, number), error); ++number) {
-    if (const Result<StateDirectory> state = lock_directory(get_subdirectory_path(path_, number))) {
-      remove_all(state->get_disk_cache_path(), error);
+  for (int number = 1; exists(get_subdirectory_path(top_path_, number), error); ++number) {
+    const Result<StateDirectory> unused = lock_directory(get_subdirectory_path(top_path_, number));
+    if (!unused) {
+      continue;
+    }
+    remove_all(unused->get_disk_cache_path(), error);
+    if (const SessionId session_id = unused->read_session_id().value_or(0);
+        session_id != 0 && read_session_id() == SessionId{0} && write_session_id(session_id)) {
+      remove(unused->path_ / kSessionFileName, error);
     }
   }
 }

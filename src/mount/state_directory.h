@@ -31,7 +31,10 @@ class StateDirectory {
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::filesystem::path get_disk_cache_path() const { return path_ / "disk-cache"; }
-  [[nodiscard]] std::filesystem::path get_revocation_path() const { return path_ / "revocations"; }
+  // The daemons of one mount point share that file, and replace it atomically.
+  [[nodiscard]] std::filesystem::path get_revocation_path() const {
+    return top_path_ / "revocations";
+  }
   [[nodiscard]] std::filesystem::path get_log_path() const { return path_ / "mount.log"; }
 
  private:
@@ -40,10 +43,11 @@ class StateDirectory {
 
   // Does not wait. Fails with EBUSY if another daemon has the lock.
   [[nodiscard]] static Result<StateDirectory> lock_directory(const std::filesystem::path& path);
-  [[nodiscard]] static Result<StateDirectory> lock_subdirectory(const std::filesystem::path& path);
-  void remove_unused_subdirectory_caches() const;
+  // Deletes their caches, and takes over the session of a daemon that did not shut down.
+  void collect_unused_subdirectories() const;
 
   std::filesystem::path path_;
+  std::filesystem::path top_path_;  // The `path` of open_path.
   FileDescriptor lock_;
 };
 

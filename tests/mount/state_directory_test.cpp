@@ -45,6 +45,10 @@ TEST_F(StateDirectoryTest, SharesOnlyRevocationsWithLaterMountsOfItsMountPoint) 
   EXPECT_EQ(second->get_path(), path / "remount-1");
   EXPECT_EQ(second->read_session_id(), 0);
   EXPECT_EQ(read_whole_file(second->get_revocation_path()), "list");
+  ASSERT_TRUE(replace_file(second->get_revocation_path(), "longer list"));
+  EXPECT_EQ(read_whole_file(first->get_revocation_path()), "longer list");
+  EXPECT_EQ(open_directory().error().code, std::errc::device_or_resource_busy);  // It is mounting.
+  second->record_mount_path("/mnt");
   std::filesystem::remove(path / "mount-path");  // As with a daemon of release 0.4.0.
   EXPECT_EQ(open_directory()->get_path(), path / "remount-2");
 }
@@ -56,6 +60,13 @@ TEST_F(StateDirectoryTest, RemovesTheCachesOfEndedRemounts) {
   ASSERT_TRUE(open_directory());
   EXPECT_TRUE(exists(running->get_disk_cache_path()));
   EXPECT_FALSE(exists(path / "remount-2/disk-cache"));
+}
+
+TEST_F(StateDirectoryTest, ReportsTheSessionOfAKilledRemountOnce) {
+  ASSERT_TRUE(StateDirectory::open_path(path / "remount-1", "/mnt", {})->write_session_id(9));
+  EXPECT_EQ(open_directory()->read_session_id(), 9);
+  ASSERT_TRUE(open_directory()->write_session_id(0));
+  EXPECT_EQ(open_directory()->read_session_id(), 0);
 }
 
 TEST_F(StateDirectoryTest, RefusesDamageAndUnknownVersions) {

@@ -29,6 +29,9 @@ inline constexpr uint64_t kDaemonFileHandle = UINT64_MAX;
 // A file without a name, whose FLUSH stands for an unmount. No cluster has this many shards.
 inline constexpr uint64_t kUnmountHookNodeId = make_id(UINT16_MAX, 3);
 
+// The handle of the FSYNCDIR that stands for that FLUSH.
+inline constexpr uint64_t kUnmountHookHandle = UINT64_MAX - 1;
+
 // Added to the flags of a SETXATTR unless the kernel asks to clear the set-group-ID bit.
 inline constexpr int kKeepSetGroupIdFlag = 1 << 30;
 
