@@ -1,22 +1,11 @@
 import os
 import shutil
 from contextlib import ExitStack, contextmanager
-from pathlib import Path
 from uuid import uuid4
 
 import pytest
-from harness import Cluster
+from harness import IS_GUEST, Cluster
 from posix_support import add_mount, needs_root
-
-IS_GUEST = "EPOCHFS_GUEST_KERNEL" in os.environ
-
-
-def reserve_dirty_pages(cluster):
-    """Linux 6.12 lets a new mount dirty no page, so one store can cause several write-backs."""
-    for mount in cluster.mounts:
-        device = os.stat(mount).st_dev
-        for path in Path("/sys/class/bdi").glob(f"{os.major(device)}:{os.minor(device)}-fuseblk"):
-            (path / "min_ratio").write_text("1")
 
 
 @contextmanager
@@ -31,8 +20,6 @@ def run_cluster(directory, **options):
     if cluster.mounts and not os.access("/dev/fuse", os.R_OK | os.W_OK):
         pytest.skip("mounts need read and write access to /dev/fuse")
     cluster.up()
-    if IS_GUEST:
-        reserve_dirty_pages(cluster)
     try:
         yield cluster
         if cluster.has_unchecked_fault and cluster.mounts:

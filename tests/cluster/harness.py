@@ -19,6 +19,7 @@ from typing import Any
 REPOSITORY = Path(__file__).resolve().parents[2]
 EPOCHFS = Path(os.environ.get("EPOCHFS_BINARY", REPOSITORY / "build" / "epochfs")).resolve()
 TIMEOUT_SECONDS = 300
+IS_GUEST = "EPOCHFS_GUEST_KERNEL" in os.environ  # See scripts/run_on_kernel.sh.
 CRASH_PATTERN = re.compile(r".*(check failed|Sanitizer|runtime error:|terminate called).*", re.I)
 
 
@@ -72,6 +73,19 @@ def list_mount_points(directory: Path) -> list[Path]:
     return sorted(path for path in paths if path.is_relative_to(directory))
 
 
+def reserve_dirty_pages(directory: Path) -> None:
+    """In a guest, gives each mount under `directory` its whole share of the dirty pages.
+
+    A new mount has none on those kernels, so a store can start a write-back and wait for it.
+    """
+    for line in Path("/proc/self/mountinfo").read_text().splitlines() if IS_GUEST else []:
+        _, _, number, _, mount_path, *_ = line.split()
+        for name in (number, f"{number}-fuseblk"):
+            path = Path("/sys/class/bdi", name, "min_ratio")
+            if Path(mount_path).is_relative_to(directory) and path.exists():
+                path.write_text("1")
+
+
 def find_block_device(mount_path: Path | str) -> str:
     """Returns the path of the device of a fuseblk mount, without accessing the mount."""
     number = subprocess.check_output(["findmnt", "-no", "MAJ:MIN", mount_path], text=True).strip()
@@ -96,6 +110,7 @@ class Cluster:
     def up(self) -> None:
         arguments = [] if (self.directory / "local.toml").exists() else self._arguments
         run_epochfs("cluster", "up", self.directory, *arguments)
+        reserve_dirty_pages(self.directory)
 
     def down(self) -> None:
         run_epochfs("cluster", "down", self.directory)

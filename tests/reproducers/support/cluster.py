@@ -13,6 +13,7 @@ import tomllib
 import traceback
 from pathlib import Path
 
+from harness import reserve_dirty_pages
 from support.files import list_mount_points
 from support.processes import (
     EPOCHFS,
@@ -108,6 +109,7 @@ class Cluster:
 
     def start_nodes(self, *options):
         self.run_cluster_command("up", *options)
+        reserve_dirty_pages(self.directory)
         for path in self.directory.glob("run/*.pid"):
             pid = int(path.read_text().split()[0])
             if is_process_running(pid):
