@@ -27,7 +27,9 @@ KILLED_WATCHDOG_FAILS = pytest.mark.xfail(
 
 
 def list_child_ids(process_id):
-    return Path(f"/proc/{process_id}/task/{process_id}/children").read_text().split()
+    """Omits the holder of a sync relay, which stays until the unmount."""
+    child_ids = Path(f"/proc/{process_id}/task/{process_id}/children").read_text().split()
+    return [i for i in child_ids if Path(f"/proc/{i}/comm").read_text() != "sync-relay\n"]
 
 
 def is_running(process_id):

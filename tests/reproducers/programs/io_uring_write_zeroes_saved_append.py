@@ -50,7 +50,7 @@ def write_with_polling(ring, descriptors):
         ring.words[ring.array_index + index] = index
         ring.words[ring.tail_index] += 1
     call_kernel(SYS_IO_URING_ENTER, ring.descriptor, len(descriptors), 0, 0, 0, 0)
-    while ring.words[ring.head_index + 1] - ring.words[ring.head_index] < len(descriptors):
+    while ring.words[ring.completion_tail_index] - ring.words[ring.head_index] < len(descriptors):
         pass
     ring.words[ring.head_index] += len(descriptors)
 

@@ -38,7 +38,9 @@ def append_record(ring, descriptor, record):
     call_kernel(SYS_IO_URING_ENTER, ring.descriptor, len(entries), 0, 0, 0, 0)
     if "--writing" in sys.argv:
         with open(os.devnull, "wb", buffering=0) as sink:
-            while ring.words[ring.head_index + 1] - ring.words[ring.head_index] < len(entries):
+            while ring.words[ring.completion_tail_index] - ring.words[ring.head_index] < len(
+                entries
+            ):
                 os.writev(sink.fileno(), [b"x"] * 1000)
     elif not IS_CONTROL:
         time.sleep(0.005)

@@ -45,8 +45,9 @@ def submit_append(ring, descriptor, record, starts_worker):
         ring.words[ring.array_index + index] = index
         ring.words[ring.tail_index] += 1
     call_kernel(SYS_IO_URING_ENTER, ring.descriptor, len(entries), 0, 0, 0, 0)
-    completion_tail_index = ring.head_index + 1
-    while starts_worker and not IS_CONTROL and ring.words[completion_tail_index] < len(entries):
+    while (
+        starts_worker and not IS_CONTROL and ring.words[ring.completion_tail_index] < len(entries)
+    ):
         pass
     return [ring.wait_for_result() for _ in entries][-1]
 

@@ -37,6 +37,7 @@ class Ring:
         self.entry_count, self.completion_count = fields[:2]
         self.tail_index, self.array_index = fields[11] // 4, fields[16] // 4
         self.head_index, self.completions_index = fields[20] // 4, fields[25] // 4
+        self.completion_tail_index = fields[21] // 4
         ring_bytes = fields[16] + 4 * self.entry_count
         self.words = memoryview(mmap.mmap(self.descriptor, ring_bytes)).cast("i")
         self.entries = mmap.mmap(
