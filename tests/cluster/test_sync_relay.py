@@ -78,11 +78,14 @@ def test_write_of_the_device_saves_dirty_pages(start_cluster):
     first, second = (mount / "file" for mount in cluster.mounts)
     first.write_bytes(b"old")
     with open(find_block_device(cluster.mounts[0]), "rb") as device:
-        # Closing fails once the mount is dead.
-        with suppress(OSError), first.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
-            mapping[:] = b"new"
-            os.fsync(device)
-            cluster.kill_node("mount-0")
+        descriptor = os.open(first, os.O_RDWR)
+        mapping = mmap.mmap(descriptor, 0)
+        mapping[:] = b"new"
+        os.fsync(device)
+        cluster.kill_node("mount-0")
+    mapping.close()
+    with suppress(OSError):  # The mount is dead.
+        os.close(descriptor)
     assert second.read_bytes() == b"new"
 
 
