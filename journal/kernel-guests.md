@@ -1,0 +1,22 @@
+# The guests of the stage `kernels`
+
+The stage first ran two guests with eight emulated CPUs each, and never passed.
+
+| Cause | Change |
+|---|---|
+| With several emulation threads, a guest of QEMU 7.2 hung in its boot with a soft lockup, probably after the kernel had patched its code. | Each guest has one CPU, and the tests are divided among 22 guests. |
+| A busy host slows a guest, whose timeouts then pass. | With `-icount`, the guest's clock counts instructions while it computes. |
+| QEMU translated the program again for each process. | `norandmaps`. The second start of a cluster took 7 s instead of 19 s, in one run each on a busy host. |
+| The scripts of bug 3003 needed 96 GiB. | The guest has 4 GiB, and the dirty limits of such a machine. |
+| [Bug 3460](bugs/bug-3460-write-back-deadlocks-new-mount.md) deadlocked some mounts at their start. | It is fixed. |
+| The periodic write of the relay saved a change that a test expected to be unsaved. | Only the guest of bug 3010 has a periodic write-back. |
+| A store caused five WRITEs in one run, and waited for a paused daemon in another. By the source, a new mount may dirty no page. | The harness sets `min_ratio` in a guest. |
+
+## What one CPU detects
+
+| Test | With 0.4.0 |
+|---|---|
+| `test_concurrent_syncs_return` (bug 3056, Linux 6.1) | Hangs |
+| `single_sync_deadlocks_relay.py` (the same) | Passes, so it needs `GUEST_CPU_COUNT` above 1 |
+| The scripts of bugs 3008, 3010 and 3018 (Linux 6.12) | Show their bugs |
+| Those of bug 3003 for `umount` and `syncfs` | Show it only since their stores run with `SCHED_FIFO`. That of the recall was not repeated. |
