@@ -75,14 +75,39 @@ The checker is among the [unmerged changes](unmerged-changes.md). Its limits: no
 | `close`, appends and write-backs, at 8bd7dca6 | Bugs 3241 and 3332 to 3334, all caused by fixes | A path fuzzer, mapped stores with a kill, three linkers, SQLite | `umount`, `sync`, Linux 6.12, 32-bit programs, and the changes of `..` |
 | Permissions, suspend and cuts, at 8bd7dca6 | Bugs 3334 and 3335, both caused by fixes | One run each of suspends, revocations, five cuts and the rolling upgrade from 0.4.0 | Denials by group; epochs that a mount supplies while a shard is stopped |
 
-No tester has tried the changes of replica health (df92d60a to 3216ceca). pjdfstest, fsx and 20,000 new seeds of each simulator have not run.
+pjdfstest, fsx and 20,000 new seeds of each simulator have not run.
 
 ### Leads without a script
 
 - The new network hook's `suspend --keep-session` fails on a daemon of 0.4.0 that still runs, so nothing flushes before the link stops (bug 3420).
 - A descriptor of a directory that was just removed gives `ESTALE` after `suspend`. By the code, `umount` during a suspension keeps its retentions for 7 days (bugs 3421 and 3422).
 - A `POSIX_FADV_WILLNEED` of a file that is open with `O_RDWR` stalls other writers while its caller computes.
-- `test_call_with_a_relay_waits_for_the_save[umount]` fails while another namespace has a copy of its mount, probably by bug 3019.
+
+## Three testers at 395c1682
+
+| Part | Finds | What held | Not tried |
+|---|---|---|---|
+| The real RocksDB, replica health and the operator's tools | Bugs 3445, 3446, 3448, 3450, 3501 and 3522 to 3524 | About 90 rounds of random damage with over 500 repairs; 45 rounds of power losses and hung or full disks; three runs of upgrade, rollback and restore | `restore --test`, `declare-lost` and `admin export` beside damage; five replicas |
+| Clients, on three kernels | Bugs 3402, 3408, 3409 and 3461 | 70,000 namespace calls and 650 sequences of data calls against tmpfs; 12,000 confirmed saves under kills, cuts and pauses | git, make and linkers; `sync`, `syncfs` and `umount` in guests; a real suspend |
+| Records of racing calls under faults | Bugs 3400, 3401, 3407, 3449 and 3520 | 4,800 lock calls; 1,300 changes of access beside readers; 1,074 discards; 14 revocations; 139,000 calls with 95 faults in the earlier checkers | The largest scale, the order of lock waiters, the limits of space, and relays through a follower |
+
+The third tester's recorders are among the [unmerged changes](unmerged-changes.md). They were not tested on falsified records.
+
+### Leads without a script
+
+- One `ENOSPC` on disks of 400 MB followed a hung disk that had had write errors. Nine rounds of hangs alone did not repeat it.
+- One append of 200 KiB through `O_RDWR | O_APPEND | O_DIRECT` did not return for 40 s beside another mount's appends. Over 3,000 further rounds passed.
+- For a few round trips after another mount's truncation within a page, a write by offset through io_uring and `O_RDWR` can give `EINTR`.
+- `sync(2)` with one mapped store has not run on Linux 7.3, which waits for no write-back of a FUSE mount (bug 3461).
+- By the code, `recheck_open` ignores an unlinked file. A walk that waits twice might open a secret that was created and deleted while its directory was closed.
+- By the source of Linux 6.1 and 6.12, reading `wchan` takes `exec_update_lock`, and `is_waiting_for_inode_lock` does that under the handlers' lock.
+- Two concurrent `mount` commands beside a container may stack two mounts, and nothing restarts a killed `unmount-hook`.
+
+## Testers of the later fixes
+
+| Changes | Finds | What passed | Not tried |
+|---|---|---|---|
+| Unmounts, deferred write-backs and the overdraft, at a169beb2 | Bugs 3426 to 3428 and 3502, and a false `EFBIG` from the fix of 3041 | Seven ways to end a mount beside a namespace; mapped writers on a full file system through cuts | An exhausted overdraft, the wait of bug 651, and a general load |
 
 ## Runs of test.sh
 
@@ -91,6 +116,8 @@ No tester has tried the changes of replica health (df92d60a to 3216ceca). pjdfst
 | 061c2cc6 | No pass. The stage `sync` waited for two dead mounts of another program (limit 117), and a test hung until its partition was healed by hand (the cost of bug 3004). The script of bug 3327 passed unexpectedly. |
 | 003011f8 | 2 failures among 6,345 tests, in 1,440 s with partly finished builds: the script of bug 593, which the fix of 3036 had reopened, and seed 1802 of the kernel model, for which the fix of 3313 was undone. |
 | b302bd6f | Only some stages. `build`, `unit` and the linters passed. `reproducers` failed in one script, which is now bug 3336. `cluster` failed in one test, whose expected failure for bug 500 had been removed too early. |
+| 395c1682 | 1 failure in 1,687 s from a cold start: the script of bug 3007 lost a record (bug 3500). |
+| 93734751 | 1 failure among 6,512 tests, in 1,647 s: ThreadSanitizer reported the first use of the default logger by two threads of a test. Each test program now creates it first. |
 
 The branch `release-0.4.0` (8d7ccda3) is not in this history, so its bugs 2400 and 2401 could not be compared with this code.
 
