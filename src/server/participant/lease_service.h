@@ -51,7 +51,9 @@ class LeaseService {
     return recalls_.overlaps_recall(session_id, range);
   }
   [[nodiscard]] std::vector<proto::Blocker> list_blockers() const {
-    return scheduler_.list_blockers();
+    std::vector<proto::Blocker> blockers = scheduler_.list_blockers();
+    watches_.add_blockers(blockers);
+    return blockers;
   }
 
  private:

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -183,7 +184,8 @@ void WatchService::update_watchers(SessionId writer_id, const proto::WatchUpdate
     return;
   }
   PROBE("participant.writer_awaits_watchers");
-  const auto waiter = std::make_shared<Waiter>(Waiter{watcher_ids.size(), std::move(on_done)});
+  const auto waiter = std::make_shared<Waiter>(
+      Waiter{watcher_ids.size(), std::move(on_done), writer_id, context_.get_runtime().get_time()});
   for (const SessionId watcher_id : watcher_ids) {
     const auto started = size_generations_.find({watcher_id, inode_id});
     const uint64_t generation =
@@ -223,6 +225,22 @@ void WatchService::end_session(SessionId session_id) {
   next_pending_key_ =
       std::min(next_pending_key_, encode_record_key(RecordPrefix::kPendingUpdate, {session_id}));
   send_pending_updates();
+}
+
+void WatchService::add_blockers(std::vector<proto::Blocker>& blockers) const {
+  std::set<SessionId> writer_ids;
+  for (const auto& [key, update] : updates_) {
+    for (const std::shared_ptr<Waiter>& waiter : update.waiters) {
+      if (writer_ids.insert(waiter->writer_id).second) {
+        proto::Blocker& blocker = blockers.emplace_back();
+        blocker.set_waiter_session_id(waiter->writer_id);
+        blocker.set_holder_session_id(key.first);
+        blocker.set_inode_id(update.inode_id);
+        blocker.set_wait_duration_ms((context_.get_runtime().get_time() - waiter->start_time) /
+                                     std::chrono::milliseconds(1));
+      }
+    }
+  }
 }
 
 void WatchService::schedule_pending_updates() {

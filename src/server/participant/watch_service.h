@@ -9,6 +9,7 @@
 
 #include "base/lifetime.h"
 #include "model/credential_rights.h"
+#include "proto/session.pb.h"
 #include "server/participant/recall_dispatcher.h"
 #include "server/participant/shard_tables.h"
 #include "server/record_key.h"
@@ -42,11 +43,15 @@ class WatchService {
   // Reports that a recall is answered, or that it is revoked because its holder has expired.
   void finish_recall(SessionId session_id, uint64_t generation, bool is_expired);
   void end_session(SessionId session_id);
+  // Adds one watcher for each writer that awaits an update.
+  void add_blockers(std::vector<proto::Blocker>& blockers) const;
 
  private:
   struct Waiter {
     size_t update_count = 0;
     Task on_done;
+    SessionId writer_id = 0;
+    TimePoint start_time;
   };
   struct Update {
     InodeId inode_id = 0;
