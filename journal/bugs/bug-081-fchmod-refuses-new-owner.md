@@ -16,13 +16,14 @@ Found by an independent tester (a model).
 
 A `chown` of a [watched](bug-052-sendfile-stops-at-old-size.md) object returns once each watcher has refreshed its kernel.
 Unlike a resize, it delays no recall meanwhile, so the watcher uses an ordinary refresh under a lease. No request reports a
-working directory or a mount point, so every directory that a kernel knows is watched.
+working directory or a mount point, so every directory that a kernel knows is watched. Since 0.4.1, so is each FIFO, socket and device, whose `open` sends no request.
 
 ## What remains
 
-No request reports an `O_PATH` descriptor, an open special file, or a bind mount of a file either. Watching every known
+No request reports an `O_PATH` descriptor or a bind mount of a regular file either. Watching every known
 file would cover them. It was rejected, because `chown -R` would take several round trips for each file that another
-mount has only listed. The cases of a [missed update](../../docs/kernel-caches.md#watched-objects) remain too.
+mount has only listed. A prototype of it fixed the case of `O_PATH`. But a watch has no kind, so appends to a file that another mount had closed kept waiting for that
+mount (`test_appends_are_local_again_after_the_last_close`), and it was withdrawn. The cases of a [missed update](../../docs/kernel-caches.md#watched-objects) remain too.
 
 ## Tests
 
@@ -32,10 +33,10 @@ is an expected failure.
 
 ## Cost
 
-A `chown` of a file that is open elsewhere, or of a directory that another kernel knows, takes four or more round trips.
+A `chown` of a file that is open elsewhere, or of a directory or special file that another kernel knows, takes four or more round trips.
 
 ## Kernel source (6.12.124)
 
 `fuse_do_setattr` (fs/fuse/dir.c) calls `setattr_prepare` (fs/attr.c) first, which checks `i_uid` without a request. Only a mount without
 `default_permissions` skips that, and then cached path walks check nothing. No notification sets an owner, and an expired mount cannot learn it.
-For `O_PATH` descriptors and special files, the rejected watch of every known file would work, so that part is a trade-off.
+For `O_PATH` descriptors, the rejected watch of every known file would work, so that part is a trade-off.

@@ -30,6 +30,8 @@ No bounded record can be exact. Take n ancestors that each admit 8,000 other use
 the answers determine all n sets, and a record needs a size proportional to n. The ancestors can be changed or removed right after the unlink, so
 the record must be a copy. It cannot be charged, because a deletion never fails for lack of space, and so it must have a bound.
 
+A limit of 4 KiB for an ACL, as on ext4, was considered and not built. It would only move the case to 256 ancestors, and would refuse ACLs that 0.4.0 accepts.
+
 ## Tests
 
 The script `unlink_beneath_large_acls_denies_reader.py` in `tests/reproducers/` showed it for the tester, and

@@ -24,7 +24,12 @@ of 0.6 to 0.7 s (three runs each, round trip 40 ms), once another mount had look
 compiler does. By [bug 391](bug-391-listed-directory-stays-watched.md), any visit has that effect before Linux 6.18.
 
 The prototype was withdrawn, because its bug is worse: deletions must not take a round trip each, and a build deletes
-trees that other machines have read. No request reports a working directory, so the wait cannot be limited to those.
+trees that other machines have read.
+
+A second prototype added that wait, but watched only open directories and those on the path of a working directory, which it read from `/proc` at each release. Both
+scripts passed, and that `rm -rf` took 1.4 s with and without it (one run each). It was withdrawn, because it causes new wrong answers: the same watch carries moves, so a
+directory with only an `O_PATH` descriptor kept its old path (`test_each_rename_reaches_the_other_kernel`). By the code, mount points would too, and each watcher of 0.4.0 would slow deletions.
+What is left to try is that scan with a second kind of watch, for which only removals wait. That changes the protocol and the shards' records.
 
 An update without the wait was not built. It would only shorten the wrong answer, and its lookups of old paths could meet
 the writer's next `rename` and detach mounts, as in bug 69.

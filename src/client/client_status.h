@@ -78,6 +78,7 @@ struct ClientStatus {
 
   // Set once the servers have lost a state that this client had used. Every call then fails.
   std::optional<std::string> history_loss;
+  std::optional<std::string> revocation;  // Set once the servers have refused a revoked credential.
   std::optional<DiscardedEpochs> discarded;
   // The outcome of ClientOptions::previous_session_id, once it has ended.
   std::optional<proto::SessionState> previous_session;

@@ -91,6 +91,9 @@ ClientStatus SessionLifeCycle::get_status() const {
   status.wan_sent_bytes = counters_.ended_sent_bytes;
   status.wan_received_bytes = counters_.ended_received_bytes;
   status.history_loss = history_loss_;
+  if (gate_.call_error && gate_.call_error->code == std::errc::permission_denied) {
+    status.revocation = gate_.call_error->message;
+  }
   status.discarded = discarded_;
   if (previous_session_) {
     status.previous_session = previous_session_->get_outcome();

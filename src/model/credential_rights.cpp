@@ -115,8 +115,12 @@ Result<void> CredentialRights::authorize_update(const ObjectUpdate& update) cons
   const proto::Access& after = update.after;
   RETURN_IF_ERROR(check_attributes_kept(
       update.before != nullptr ? *update.before : proto::Access::default_instance(), after,
-      [](std::string_view name, bool is_removed) {
-        return is_trusted_name(name) || (name == kCapabilityName && !is_removed);
+      [this](std::string_view name, bool is_removed) {
+        // A mount before format version 5 accepts the other attributes of security modules.
+        return name == kCapabilityName
+                   ? !is_removed
+                   : is_trusted_name(name) || (name.starts_with(kSecurityPrefix) &&
+                                               credential_.enforces_group_denials());
       }));
   RETURN_IF_ERROR(update.before == nullptr || is_owner(*update.before)
                       ? authorize_owner_update(update)

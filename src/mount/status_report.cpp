@@ -169,6 +169,7 @@ json encode_status(const client::ClientStatus& status, const client::Inspection&
         {"age_ms", status.session_age_ms},
         {"is_lease_valid", status.is_lease_valid},
         {"connection_error", status.connection_error},
+        {"revocation", status.revocation ? json(*status.revocation) : json()},
         {"history_loss", status.history_loss ? json(*status.history_loss) : json()}}},
       {"backlog",
        {{"accepted_sequence", status.accepted_sequence},

@@ -44,6 +44,9 @@ std::string describe_session(const json& session) {
   if (const json loss = session.value("history_loss", json()); !loss.is_null()) {
     return "none; every call fails with EIO: " + loss.get<std::string>();
   }
+  if (const json revocation = session.value("revocation", json()); !revocation.is_null()) {
+    return "none; every call fails with EACCES: " + revocation.get<std::string>();
+  }
   const uint64_t session_id = get_number(session, "session_id");
   std::string text = session_id == 0 ? "none; calls wait until one is open"
                      : session.at("is_lease_valid").get<bool>()

@@ -132,10 +132,10 @@ def test_a_paused_watcher_delays_one_append_and_watches_again(start_cluster):
 
 
 @needs_root
-@pytest.mark.parametrize("create_object", [os.mkdir, os.mknod])
+@pytest.mark.parametrize("create_object", [os.mkdir, os.mknod, os.mkfifo])
 def test_each_chown_reaches_the_other_kernel(directories, create_object):
     create_object(directories[0] / "object")
-    with open_descriptor(directories[1] / "object") as watcher:
+    with open_descriptor(directories[1] / "object", os.O_RDONLY | os.O_NONBLOCK) as watcher:
         os.chown(directories[0] / "object", USER_ID + 1, -1)
         os.chown(directories[0] / "object", USER_ID, -1)
         assert call_as_user(os.fchmod, watcher, 0o700) == 0

@@ -82,6 +82,8 @@ std::vector<ForbiddenMutation> list_forbidden_mutations() {
       make_change("SetForeignGroup", kEperm, "/open/own", {.group_id = 0}),
       make_change("SetCapability", kEperm, "/open/own",
                   {.extended_attribute = {{"security.capability", "all"}}}),
+      make_change("SetSecurityLabel", kEperm, "/open/own",
+                  {.extended_attribute = {{"security.SMACK64EXEC", "label"}}}),
       make_rename("RemoveFromClosedDirectory", kEacces, "/closed/file", "/open/new"),
       make_rename("RemoveFromStickyDirectory", kEperm, "/sticky/file", "/open/new"),
       make_rename("RenameInStickyDirectory", kEperm, "/sticky/file", "/sticky/new"),

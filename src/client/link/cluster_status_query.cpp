@@ -23,12 +23,15 @@ void query_cluster_status(Runtime& runtime, ShardLink* link,
       std::exchange(*callback, nullptr)(std::move(result));
     }
   };
-  runtime.start_timer(link != nullptr ? kClusterStatusTimeout : Duration::zero(), [complete] {
-    complete(make_error(std::errc::timed_out, "the coordinator does not answer"));
-  });
   if (link == nullptr) {
+    runtime.start_timer(Duration::zero(), [complete] {
+      complete(make_error(std::errc::timed_out, "the client has no session"));
+    });
     return;
   }
+  runtime.start_timer(kClusterStatusTimeout, [complete] {
+    complete(make_error(std::errc::timed_out, "the coordinator does not answer"));
+  });
   proto::Message request;
   request.mutable_cluster_status_request()->set_include_waiters(true);
   if (path_query) {

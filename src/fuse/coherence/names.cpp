@@ -105,6 +105,7 @@ KernelInode& NameCoherence::record_lookup(const client::InodeView& view) {
       inodes_.add_lookup(view.inode_id, view.access->type() == proto::FILE_TYPE_DIRECTORY);
   if (inode.lookup_count == 1) {
     client_->add_reference(view.inode_id);
+    watches_.record_type(view.inode_id, view.access->type());
   }
   attributes_.record_attributes(inode, view);
   return inode;

@@ -31,6 +31,9 @@ class WatchUpdater : CoherenceContext {
 
   // watches.cpp
   [[nodiscard]] std::vector<InodeId> list_watched_inodes(const KeyRange& range);
+  // Reports a new inode of the kernel, until forget_type.
+  void record_type(InodeId inode_id, proto::FileType type);
+  void forget_type(InodeId inode_id) { special_file_ids_.erase(inode_id); }
   bool apply_update(const proto::WatchUpdate& update, const Task& on_done);
   // Call it in the attempt that changes the owner or path of the inode.
   void record_watchers(Request& request, InodeId inode_id);
@@ -111,6 +114,7 @@ class WatchUpdater : CoherenceContext {
   RevokeCallback revoke_directory_;
   absl::flat_hash_map<std::string, InodeId> temporary_names_;
   absl::btree_multiset<InodeId> updating_ids_;
+  absl::btree_set<InodeId> special_file_ids_;
   std::vector<RequestPointer> update_waiters_;
   std::vector<RequestPointer> walk_waiters_;
   uint32_t walk_count_ = 0;  // The updates that are looking up a path.

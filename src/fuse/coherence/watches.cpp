@@ -31,10 +31,19 @@ bool may_need_lock(const AccessUpdate& update, InodeId locked_id) {
 
 }  // namespace
 
-// No request reports a working directory or a mount point, so each directory may be one.
+void WatchUpdater::record_type(InodeId inode_id, proto::FileType type) {
+  if (type != proto::FILE_TYPE_REGULAR && type != proto::FILE_TYPE_DIRECTORY &&
+      type != proto::FILE_TYPE_SYMLINK) {
+    special_file_ids_.insert(inode_id);
+  }
+}
+
+// No request reports a working directory, a mount point or the open of a special file.
 bool WatchUpdater::needs_watch(InodeId inode_id) {
   const KernelInode* inode = inodes_.find_inode(inode_id);
-  return inode != nullptr && (inode->is_directory || attributes_.may_be_open(*inode)) &&
+  return inode != nullptr &&
+         (inode->is_directory || attributes_.may_be_open(*inode) ||
+          special_file_ids_.contains(inode_id)) &&
          (inode_id != kRootInodeId || root_id_ == kRootInodeId);
 }
 
