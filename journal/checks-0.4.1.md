@@ -75,7 +75,7 @@ The checker is among the [unmerged changes](unmerged-changes.md). Its limits: no
 | `close`, appends and write-backs, at 8bd7dca6 | Bugs 3241 and 3332 to 3334, all caused by fixes | A path fuzzer, mapped stores with a kill, three linkers, SQLite | `umount`, `sync`, Linux 6.12, 32-bit programs, and the changes of `..` |
 | Permissions, suspend and cuts, at 8bd7dca6 | Bugs 3334 and 3335, both caused by fixes | One run each of suspends, revocations, five cuts and the rolling upgrade from 0.4.0 | Denials by group; epochs that a mount supplies while a shard is stopped |
 
-pjdfstest, fsx and 20,000 new seeds of each simulator have not run.
+pjdfstest, fsx and 20,000 new seeds of the kernel model have not run.
 
 ### Leads without a script
 
@@ -108,6 +108,11 @@ The third tester's recorders are among the [unmerged changes](unmerged-changes.m
 | Changes | Finds | What passed | Not tried |
 |---|---|---|---|
 | Unmounts, deferred write-backs and the overdraft, at a169beb2 | Bugs 3426 to 3428 and 3502, and a false `EFBIG` from the fix of 3041 | Seven ways to end a mount beside a namespace; mapped writers on a full file system through cuts | An exhausted overdraft, the wait of bug 651, and a general load |
+
+## New seeds of the cluster simulator
+
+20,000 new seeds of `simulate` ran on several builds that have the fix of bug 3448: 16,000 plain ones, 2,000 with suspends and 2,000 with snapshots. Two failed, by
+bug 3453 and by a remainder of the checker's bug 3361. Seed 3442517, from an earlier run, showed bug 3446.
 
 ## Runs of test.sh
 

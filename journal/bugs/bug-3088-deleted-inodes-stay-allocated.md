@@ -15,7 +15,8 @@ object's own id, which the kernel had already forgotten.
 
 ## Fix
 
-At the second report of an orphan, its placeholders drop their references and answer no further request.
+At the second report of an orphan, its placeholders drop their references and answer no further request. That left one inode in 5 of about 140 runs. So a removed file is now pruned even if no
+name of it is recorded, and a directory is pruned or looked up again at each later report. All 84 runs then passed.
 
 ## Failed attempt
 
@@ -23,7 +24,7 @@ Pruning the idle subtree of a directory at each later report, and repeating its 
 
 ## What remains
 
-One file stayed allocated in 2 of 72 runs of the script.
+By the code, a kernel before 6.18 cannot prune a dentry whose name is unknown. The script stays a `race`, because 84 runs do not exclude a rarer leak on later kernels.
 
 ## Tests
 

@@ -23,6 +23,9 @@ No duration proves that a read error is permanent, so a retirement can now be un
 - An edge appends the records of its later log. Until then a majority of such edges blocks the recovery, because they have new disk ids.
 - A replica deletes the link before its first vote or acknowledgement. It reaches that point only if a majority has kept its entries.
 
+A reviewer (a model) found three defects in the first version. An edge deleted the linked log when it retired the next one. The link outlived a rollback to 0.4.0, so a start now
+ignores it beside a complete log. A rewritten `FORMAT` or `IDENTITY` lost the time that shows the store's origin.
+
 Retiring only after several starts was rejected: that is a longer timeout, and keeps a node with one bad sector down for as long.
 
 ## Tests

@@ -17,6 +17,8 @@ intended servers of a shard. `fsck` also reads the leaving ones. In both seeds, 
 
 `StoreDamager::check_repairs` also requires the repair of a leaving replica, until its group has removed it. That is stricter than before. With this change on edc627d0, both seeds pass.
 
+Seed 3466702 of 0.4.1 then had a removed replica that the next placement kept. So the audit now skips such a replica only while a destination of its shard is down.
+
 ## Tests
 
 `StoreDamager.WaitsForTheRepairOfALeavingReplica`

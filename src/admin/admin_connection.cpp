@@ -140,13 +140,14 @@ bool AdminConnection::has_revocations() {
 // reports an outage that the shard does not have.
 std::vector<client::ReplicaReply> AdminConnection::survey_replicas(const proto::Message& request) {
   while (true) {
-    const uint64_t surveyed_version = cluster_map_.version();
+    const std::pair surveyed_version(get_cluster_id(cluster_map_), cluster_map_.version());
     std::vector<client::ReplicaReply> replies = run_survey(request, /*waits_for_followers=*/false);
     bool has_all_leaders = true;
     for (ShardId shard_id = 0; shard_id < count_placements(cluster_map_); ++shard_id) {
       has_all_leaders = has_all_leaders && client::has_leader_replied(replies, shard_id);
     }
-    if (has_all_leaders || cluster_map_.version() == surveyed_version) {
+    if (has_all_leaders ||
+        std::pair(get_cluster_id(cluster_map_), cluster_map_.version()) == surveyed_version) {
       return replies;
     }
   }
@@ -172,8 +173,19 @@ std::vector<client::ReplicaReply> AdminConnection::run_survey(const proto::Messa
   runtime_.run_serialized([&] { survey.reset(); });
   for (const client::ReplicaReply& reply : replies) {
     const proto::ClusterMap& map = reply.message.not_leader().cluster_map();
-    if (map.version() > cluster_map_.version() && is_valid_cluster_map(map)) {
+    // The map of a server that a restore has missed may have the highest version.
+    const bool is_newer = replaces_cluster(map, get_cluster_id(cluster_map_)) ||
+                          (map.version() > cluster_map_.version() &&
+                           !replaces_cluster(cluster_map_, get_cluster_id(map)));
+    if (is_newer && is_valid_cluster_map(map)) {
       cluster_map_ = map;
+    }
+  }
+  // Such a server counts as running, but its view of the shard is that of the replaced cluster.
+  for (client::ReplicaReply& reply : replies) {
+    if (const proto::ClusterMap& map = reply.message.not_leader().cluster_map();
+        has_cluster_id(map) && replaces_cluster(cluster_map_, get_cluster_id(map))) {
+      reply.message.mutable_not_leader()->Clear();
     }
   }
   return replies;

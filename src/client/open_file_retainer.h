@@ -27,8 +27,12 @@ class OpenFileRetainer {
     SessionId session_id = 0;
     ShardId shard_id = 0;
     std::vector<InodeId> inode_ids;  // Ascending.
+    bool is_answered = false;
+    uint64_t release_number = 0;  // The request number of its latest release, if any.
   };
 
+  void handle_retention_reply(Session& session, uint64_t request_number);
+  void send_release(Session& session, uint64_t request_number, const Retention& retention);
   [[nodiscard]] static proto::ShardRequest make_request(const Retention& retention,
                                                         uint64_t request_number);
 

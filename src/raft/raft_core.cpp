@@ -13,7 +13,8 @@ namespace {
 
 constexpr uint64_t kMinElectionTimeoutTicks = 10;
 constexpr uint64_t kElectionJitterTicks = 5;
-constexpr uint64_t kMaxElectionTimeoutFactor = 5;
+// An election takes two syncs in series, and a disk counts as stalled only once one takes 10 s.
+constexpr uint64_t kMaxElectionTimeoutFactor = 20;
 // A follower refuses pre-votes for this long after a message of its leader.
 constexpr uint64_t kLeaderStickinessTicks = 8;
 // After a start without a leader, the preferred leader campaigns this much earlier than the others.

@@ -56,6 +56,18 @@ Result<void> link_retired_files(const Path& link_path, const Path& target_path) 
   return sync_directory(link_path.parent_path());
 }
 
+Result<void> remove_unlinked_logs(const Path& link_path, const Path& directory) {
+  std::error_code error;
+  const Path linked_name = std::filesystem::read_symlink(link_path, error).filename();
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (entry->path().filename() != linked_name) {
+      RETURN_IF_ERROR(remove_durably(entry->path()));
+    }
+  }
+  return {};
+}
+
 bool is_retired_log_intact(const Path& link_path) {
   return verify_log(link_path, read_file_from_disk).has_value();
 }

@@ -16,6 +16,10 @@ namespace epochfs::storage {
 [[nodiscard]] Result<void> link_retired_files(const std::filesystem::path& link_path,
                                               const std::filesystem::path& target_path);
 
+// Empties `directory`, except for the target of the link.
+[[nodiscard]] Result<void> remove_unlinked_logs(const std::filesystem::path& link_path,
+                                                const std::filesystem::path& directory);
+
 // Both read from the disk, and return false without a link.
 [[nodiscard]] bool is_retired_log_intact(const std::filesystem::path& link_path);
 [[nodiscard]] bool is_retired_store_readable(const std::filesystem::path& link_path);

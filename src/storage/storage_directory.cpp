@@ -50,14 +50,23 @@ std::string encode_format_file(std::string_view description) {
                      XXH3_64bits(description.data(), description.size()));
 }
 
+// Keeps the modification time, from which find_store_origin derives the origin.
+Result<void> replace_unreadable_file(const Path& path, std::string_view content) {
+  spdlog::error("replacing the unreadable file path={:?}", path.string());
+  const Path new_path = path.string() + ".new";
+  RETURN_IF_ERROR(write_file_durably(new_path, content));
+  std::error_code error;
+  if (const auto time = std::filesystem::last_write_time(path, error); !error) {
+    std::filesystem::last_write_time(new_path, time, error);
+  }
+  return rename_durably(new_path, path);
+}
+
 Result<void> verify_format(const Path& path, std::string_view expected_description) {
   const Result<std::string> content = read_file_with_retries(path);
   // The segments and the tables have versions of their own.
   if (!content && content.error().code == kDamageErrorCode) {
-    spdlog::error("replacing an unreadable file: {}", content.error().message);
-    const Path new_path = path.string() + ".new";
-    RETURN_IF_ERROR(write_file_durably(new_path, encode_format_file(expected_description)));
-    return rename_durably(new_path, path);
+    return replace_unreadable_file(path, encode_format_file(expected_description));
   }
   if (!content) {
     const bool is_missing = content.error().code == std::errc::no_such_file_or_directory;
@@ -163,9 +172,9 @@ class LockedDirectory final : public StorageDirectory {
     RETURN_IF_ERROR(restore_retired_store(retired_store_link_, store_path));
     Result<void> result = open_store();
     Path unreadable_name = find_unreadable_file(store_path, result);
-    // RocksDB writes a new one, and nothing depends on it.
+    // Nothing depends on its content.
     if (unreadable_name == "IDENTITY") {
-      RETURN_IF_ERROR(remove_durably(store_path / unreadable_name));
+      RETURN_IF_ERROR(replace_unreadable_file(store_path / unreadable_name, "replaced"));
       result = open_store();
       unreadable_name = find_unreadable_file(store_path, result);
     }
@@ -180,6 +189,12 @@ class LockedDirectory final : public StorageDirectory {
 
   Result<void> open_or_replace_log() {
     const Path log_path = current_path_ / kLogName;
+    // Release 0.4.0 does not remove the link when it refills the log.
+    if (options_.is_log_complete && has_target(retired_log_link_) && open_log() &&
+        options_.is_log_complete(*log_)) {
+      abandon_retired_log();
+    }
+    log_.reset();
     Result<void> result = retry_while_disk_is_full(options_.on_disk_full, [&] {
       return restore_retired_log(retired_log_link_, log_path,
                                  /*keeps_records=*/!options_.has_store);
@@ -268,7 +283,7 @@ class LockedDirectory final : public StorageDirectory {
     // Nothing else bounds an edge's retired logs.
     ASSIGN_OR_RETURN(const bool exists, check_existence(path));
     if (!options_.has_store && exists) {
-      RETURN_IF_ERROR(remove_durably(damaged_path));
+      RETURN_IF_ERROR(remove_unlinked_logs(retired_log_link_, damaged_path));
     }
     RETURN_IF_ERROR(create_directories_durably(damaged_path));
     Path retired_path;
@@ -282,7 +297,7 @@ class LockedDirectory final : public StorageDirectory {
     if (!exists) {
       return {};
     }
-    // A replica's files have no value while earlier ones may still be restored.
+    // The earliest files may hold what no other node has.
     if (path.stem() == kLogName && !has_target(retired_log_link_)) {
       RETURN_IF_ERROR(link_retired_files(retired_log_link_, retired_path));
     } else if (!unreadable_name.empty() && !has_target(retired_store_link_)) {

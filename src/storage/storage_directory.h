@@ -38,6 +38,8 @@ struct StorageDirectoryOptions {
   // Runs on any thread that damage keeps from continuing, once the next open is certain to find
   // that damage. The process terminates if it returns.
   std::function<void()> on_damage = [] {};
+  // Replays a replica's log. Returns whether it lacks nothing that a retired log may hold.
+  std::function<bool(AppendLog&)> is_log_complete;
 };
 
 // The files of one replica or edge, locked against other processes until destruction.

@@ -92,6 +92,14 @@ TEST(RaftElection, SlowDisksStillElectLeader) {
   EXPECT_TRUE(group.commit_batches(2));
 }
 
+TEST(RaftElection, SyncsThatOutlastEveryElectionTimeoutStillElectLeader) {
+  for (const Duration latency : {3s, 5s, 8s}) {
+    ReplicaGroup group({.log = {.min_sync_latency = latency, .max_sync_latency = latency}});
+    EXPECT_TRUE(group.get_world().run_until([&] { return group.find_leader().has_value(); }, 10min))
+        << latency / 1s;
+  }
+}
+
 TEST(RaftElection, VoteOfProcessThatRestartedBeforeConfirmationDoesNotCount) {
   ReplicaGroup group({});
   group.set_message_filter([](ServerId, proto::RaftMessage& message) {

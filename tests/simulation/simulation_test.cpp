@@ -53,6 +53,11 @@ TEST_P(Simulation, SuspendsChangeNoAnswer) {
   }
 }
 
+TEST(SimulationRegression, ReleaseThatOvertakesItsRetentionLeavesNoInode) {
+  const Result<SimulationSummary> summary = run_simulation(900'117'645);
+  EXPECT_TRUE(summary) << summary.error().message;
+}
+
 TEST_P(Simulation, ReplaysExactlyFromItsSeed) {
   const SimulationSummary expected = run_simulation(GetParam()).value();
   // Another run in between changes the addresses that the allocator returns.

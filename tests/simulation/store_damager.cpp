@@ -1,5 +1,6 @@
 #include "simulation/store_damager.h"
 
+#include <algorithm>
 #include <iterator>
 #include <string>
 
@@ -37,8 +38,12 @@ Result<void> StoreDamager::check_repairs(const RaftChecker& raft_checker) const 
   for (const auto& [shard_id, intervals] : intervals_) {
     ASSIGN_OR_RETURN(const proto::MembershipStatus status, cluster_.change_membership({}));
     const proto::ShardPlacement& placement = get_placement(status.cluster_map(), shard_id);
+    // Otherwise the move ends soon, unless a later placement keeps the removed replica.
+    const bool lacks_destination = std::ranges::any_of(placement.server_ids(), [&](ServerId id) {
+      return cluster_.get_server(id).find_service(shard_id) == nullptr;
+    });
     for (const ServerId server_id : list_host_ids(placement)) {
-      if (contains_server(placement.leaving_server_ids(), server_id) &&
+      if (lacks_destination && contains_server(placement.leaving_server_ids(), server_id) &&
           raft_checker.is_removed(shard_id, server_id)) {
         continue;
       }

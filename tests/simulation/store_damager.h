@@ -18,7 +18,8 @@ class StoreDamager {
   void damage_store(SimulatedHost& server, ShardId shard_id);
   [[nodiscard]] bool has_damaged_stores() const { return !intervals_.empty(); }
   // Fails while a running member of a shard has damage, latent or known. That includes a leaving
-  // server until the group has removed it, because fsck still reads its replica.
+  // server, because fsck still reads its replica, unless the group has removed it and a lost
+  // destination delays its erasure.
   [[nodiscard]] Result<void> check_repairs(const RaftChecker& raft_checker) const;
 
  private:

@@ -304,6 +304,44 @@ TEST_F(StorageDirectoryTest, AbandonedLogDoesNotReturn) {
   expect_empty_with_old_files_kept(".segment");
 }
 
+TEST_F(StorageDirectoryTest, RetiredLogDoesNotReplaceACompleteOne) {
+  add_read_fault(find_file(".segment"), 0, ReadFault::kIoError);
+  ASSERT_TRUE(open_directory());
+  clear_read_faults();
+
+  ASSERT_TRUE(open_storage_directory(
+      process, {.path = path, .is_log_complete = [](AppendLog&) { return true; }}));
+  expect_empty_with_old_files_kept(".segment");
+}
+
+TEST_F(StorageDirectoryTest, ReplacedFormatFileKeepsTheOrigin) {
+  add_read_fault(find_file("FORMAT"), 0, ReadFault::kIoError);
+
+  EXPECT_EQ(get_or_abort(open_directory())->get_store().get_damage().get_origin(),
+            proto::STORE_ORIGIN_LOG);
+  clear_read_faults();
+}
+
+TEST_F(StorageDirectoryTest, EdgeKeepsItsFirstRetiredLogWhenTheNextOneIsDamaged) {
+  const StorageDirectoryOptions options{.path = root_directory / "edge", .has_store = false};
+  const auto open_edge = [&] { return get_or_abort(open_storage_directory(process, options)); };
+  const auto find_segment = [&] { return list_files(options.path / "current/log", ".segment")[0]; };
+  std::unique_ptr<StorageDirectory> directory = open_edge();
+  directory->get_log().append_record("saved");
+  sync_log(directory->get_log());
+  directory.reset();
+  add_read_fault(find_segment(), 0, ReadFault::kIoError);
+  for (int round = 0; round < 3; ++round) {
+    open_edge();
+    flip_bit(find_segment(), 0);
+  }
+  clear_read_faults();
+  open_edge();
+
+  EXPECT_THAT(replay_payloads(open_edge()->get_log()), ElementsAre("saved"));
+  EXPECT_EQ(list_files(options.path / "damaged", ".segment").size(), 1);
+}
+
 TEST_F(StorageDirectoryTest, EdgeKeepsTheRecordsOfBothLogs) {
   const StorageDirectoryOptions options{
       .path = root_directory / "edge", .has_store = false, .segment_bytes = 1};

@@ -333,6 +333,10 @@ NamesByDirectory InodeTable::release_names(const KeyRange& range) {
 }
 
 void InodeTable::release_file(InodeId inode_id, bool is_removed) {
+  // The kernel may keep a dentry whose record a later reply has replaced.
+  if (const KernelInode* inode = find_inode(inode_id); is_removed && inode->open_count == 0) {
+    unused_inodes_.push_back({.inode_id = inode_id});
+  }
   update_names_of_inode(inode_id,
                         [&](InodeId parent_id, std::string_view name, const auto& cached) {
                           if (!cached->is_valid) {

@@ -6,6 +6,7 @@
 // GETATTR, and postponing that GETATTR postpones the use. The directory is then fenced.
 
 #include <algorithm>
+#include <bit>
 #include <cerrno>
 #include <chrono>
 #include <utility>
@@ -362,9 +363,10 @@ void NameCoherence::release_orphan(InodeId inode_id) {
   if (!inode->is_directory) {
     inodes_.release_file(inode_id, /*is_removed=*/true);
     post_task([this] { evict_unused_entries(); });
-  } else if (++inode->orphan_report_count == 1) {
+  } else if (const uint32_t count = ++inode->orphan_report_count;
+             count == 1 || !std::has_single_bit(count)) {
     kernel_.release_inodes({{.inode_id = inode_id}});
-  } else if (inode->orphan_report_count == 2) {
+  } else {
     orphan_ids_.push_back(inode_id);
     if (orphan_ids_.size() == 1) {
       post_task([this] { look_up_next_orphan(); });

@@ -50,7 +50,7 @@ def make_write_script(cluster):
 
 def advance_log(cluster):
     script = make_write_script(cluster)
-    if output := cluster.run_shell(script, 20):
+    if output := cluster.run_shell(script, 60):
         raise RuntimeError(f"script={script!r} gave output={output!r}")
 
 
@@ -86,7 +86,7 @@ def check_saved_file():
         cluster.restart_node("mount-0")
         print(cluster.run_admin("status").stdout)
         print("intact copies:", {name: len(list_copies(cluster, name)) for name in server_names})
-        output = cluster.run_shell(f"cat {cluster.get_path(0, 'saved')} | wc -c", 10)
+        output = cluster.run_shell(f"cat {cluster.get_path(0, 'saved')} | wc -c", 40)
         is_equal = output == str(BLOCK_BYTES) and read_file(cluster.get_path(0, "saved")) == DATA
         return "saved data", "saved data" if is_equal else output
 

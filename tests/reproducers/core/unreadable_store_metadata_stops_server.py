@@ -22,7 +22,7 @@ from support.runner import IS_CONTROL, run_reproducer
 
 DISK_BYTES = 1024 * MIB
 TAIL_BYTES = MIB
-TIMEOUT_SECONDS = 20
+TIMEOUT_SECONDS = 50
 PATTERNS = {
     "--manifest": "shard-1/current/store/MANIFEST-*",
     "--identity": "shard-1/current/store/IDENTITY",
