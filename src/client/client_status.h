@@ -41,6 +41,7 @@ struct ClientStatus {
   uint64_t session_age_ms = 0;           // 0 between sessions.
   std::optional<uint32_t> sole_user_id;  // If the credential acts for exactly one user.
   bool is_lease_valid = false;
+  bool is_suspended = false;     // No session is opened until a call needs one.
   std::string connection_error;  // Empty while the coordinator answers.
 
   // Watermarks of the current session. accepted >= saved >= committed.

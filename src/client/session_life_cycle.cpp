@@ -90,6 +90,7 @@ ClientStatus SessionLifeCycle::get_status() const {
   status.decoding_error_count = counters_.decoding_error_count;
   status.wan_sent_bytes = counters_.ended_sent_bytes;
   status.wan_received_bytes = counters_.ended_received_bytes;
+  status.is_suspended = is_suspended_;
   status.history_loss = history_loss_;
   if (gate_.call_error && gate_.call_error->code == std::errc::permission_denied) {
     status.revocation = gate_.call_error->message;

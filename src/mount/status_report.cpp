@@ -168,6 +168,7 @@ json encode_status(const client::ClientStatus& status, const client::Inspection&
        {{"session_id", status.session_id},
         {"age_ms", status.session_age_ms},
         {"is_lease_valid", status.is_lease_valid},
+        {"is_suspended", status.is_suspended},
         {"connection_error", status.connection_error},
         {"revocation", status.revocation ? json(*status.revocation) : json()},
         {"history_loss", status.history_loss ? json(*status.history_loss) : json()}}},

@@ -48,6 +48,9 @@ std::string describe_session(const json& session) {
     return "none; every call fails with EACCES: " + revocation.get<std::string>();
   }
   const uint64_t session_id = get_number(session, "session_id");
+  if (session.value("is_suspended", false)) {
+    return "none; the mount is suspended until its next call or `epochfs resume`";
+  }
   std::string text = session_id == 0 ? "none; calls wait until one is open"
                      : session.at("is_lease_valid").get<bool>()
                          ? fmt::format("{}, lease valid", session_id)
@@ -237,7 +240,9 @@ std::string format_status(const json& status) {
   std::string text = format_row("Session", describe_session(status.at("session")));
   text += format_row("Mutations", describe_backlog(status.at("backlog")));
   text += format_unsaved(status.at("unsaved"));
-  text += format_row("Edges", describe_edges(status.at("edges")));
+  if (!status.at("session").value("is_suspended", false)) {
+    text += format_row("Edges", describe_edges(status.at("edges")));
+  }
   text += format_row(
       "Leases",
       fmt::format("{} shared, {} exclusive; {} requests and {} recalls",
