@@ -14,7 +14,7 @@ A documented limit was not run unless its row says "shown".
 | J4 | On a full file system, stores to the last pages of many extended files exceed the overdraft. | Tried, not shown: with 900, 1,200 and 2,500 extensions, each store was refused or saved. |
 | J5 | An asynchronous append beside a store shows at the old end, and data is lost. | Bugs 3007, 3222 and 3500. |
 | J6 | A store during an unaligned or repeatedly outdated hole punch is erased. | Bug 9. |
-| J7 | The `mmap` of an `O_APPEND` descriptor drops pages that a direct read is filling. | NOT TRIED. |
+| J7 | The `mmap` of an `O_APPEND` descriptor drops pages that a direct read is filling. | Bug 11, shown: 8,750 of 16,384 pages were lost. A 32-bit ARM reader: NOT TRIED. |
 | J8 | A cut discards stores to a mapping that no other mount uses. | Bug 3026, on a full file system. Beside a shared mapping: tried, not shown in 3 runs. |
 | J9 | An extension zeroes another mount's data if its page job gets no CPU. | No bug in the kernel model: `AnExtensionZeroesNoDataWhileItsPageJobWaitsForAStarvedThread` covers it. |
 | J10 | A store in `damaged/` has the only intact copy of a block, and can be deleted. | Bugs 3021, 3022 and 3202. That no command reads such a store is a documented limit (damage.md). |
@@ -30,10 +30,10 @@ A documented limit was not run unless its row says "shown".
 | J20 | A security module hides single callers from the daemon. | NOT TRIED. |
 | J21 | A copy without a plan or a revocation file accepts revoked credentials again. | Documented limit (bug 39). |
 | J22 | Cached data stays unencrypted, and certificates never expire. | Documented limit (security.md). |
-| J23 | `import` exposes data of a moved source through a hard link or a mapping. | NOT TRIED. |
+| J23 | `import` exposes data of a moved source through a hard link or a mapping. | Tried, not shown in one run each. A source with an old change time: NOT TRIED. |
 | J24 | After a pause of all servers during a rename, `..` gives the old parent. | Tried, not shown in 90 and 180 renames. In 2 of the 90, `getcwd` was old just after the return, and right 1 s later. |
 | J25 | A large append that outlasts its session returns a short count. | Documented limit (posix.md), shown. The file had exactly the counted bytes, and the other mount's record. |
-| J26 | An increment under a lock gives `EIO` in a long partition. | NOT TRIED. |
+| J26 | An increment under a lock gives `EIO` in a long partition. | Tried, no bug shown: 6 partitions gave one `EIO`, and one lost lock. No two saved increments had the same value. |
 | J27 | While an ancestor's shard is down, a restricted mount keeps an old size. | Bug 3041. |
 | J28 | Loads see old pages while the daemon and its watchdog are both paused. | Documented limit (posix.md), shown. The page was current after they continued. |
 | J29 | Loads see old pages in a long cut with dirty mapped pages. | Documented limit (posix.md). |
@@ -57,8 +57,8 @@ A documented limit was not run unless its row says "shown".
 | J47 | The compaction after a replica copy fills a small disk. | Bug 3065. |
 | J48 | A change of the map on full disks stops a shard. | Bug 3066. |
 | J49 | After a lost lock, a scan of many descriptors on the event loop expires the next session. | NOT TRIED. |
-| J50 | A thread that stays in calls with long paths delays a recall. | NOT TRIED. |
-| J51 | An overwrite starves if the round trip exceeds a quarter of the lease. | NOT TRIED. |
+| J50 | A thread that stays in calls with long paths delays a recall. | Tried, not shown: beside a loop of `access` with a path of 3,900 bytes, six writes returned, the last five within 0.4 s. |
+| J51 | An overwrite starves if the round trip exceeds a quarter of the lease. | Bug 353 names this limit. At a round trip of 1.2 s, a write of 1 MB took 11 s alone. Beside appends it took 51 s, and over 60 s with a lease of 4 s. One of 100 bytes did not starve at 0.4 s and a lease of 1.5 s. The stalls of bugs 567 and 585: NOT TRIED. |
 | J52 | A hung disk under the state directory blocks the daemon's start and exit. | NOT TRIED. |
 | J53 | A new cluster that loses a server early admits no mount. | Bug 3077. |
 | J54 | Four single stalls were never explained: a replica move, an operation, a benchmark and a script. | NOT TRIED. |
@@ -109,7 +109,7 @@ A documented limit was not run unless its row says "shown".
 | H16 | A restore without a plan no longer evicts the backup's sessions. | Documented limit (bug 102), shown by an expected failure. |
 | H17 | The guarantees ignored a refused suspend, and the waits of an idle mount. | Corrected. See bugs 3023 and 3280. |
 | H18 | Bugs 353, 526, 721, 837, 1051 and 1052 have remainders without a row. | See J51, J36, J19 and J37. Those of 1051 and 1052: NOT TRIED. |
-| H19 | `status` blames the backlog when a watcher blocks a writer. | NOT TRIED. |
+| H19 | `status` blames the backlog when a watcher blocks a writer. | Bug 3546. |
 | H20 | A new leader of shard 0 recalls all idle grants when space is tight. | NOT TRIED. It concerns only speed. |
 | H21 | The read-ahead of a file with several links uses the wrong directory. | NOT TRIED. It concerns only speed. |
 | H22 | CI ran no reproducer of an open bug. | Corrected: the stage `reproducers` runs them. |

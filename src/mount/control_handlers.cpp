@@ -1,6 +1,8 @@
 #include "mount/control_handlers.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -52,10 +54,31 @@ std::filesystem::path expand_symlink(const std::vector<std::string>& names, size
   return path;
 }
 
+// Replaces each prefix "<inode N>" with the path by which the kernel has last found that inode.
+void resolve_inode_prefixes(const std::vector<std::string>& subdirectory_names,
+                            fuse::FuseAdapter& adapter, std::vector<std::string>& paths) {
+  constexpr std::string_view kPrefix = "<inode ";
+  const std::filesystem::path root_path = absl::StrJoin(subdirectory_names, "/");
+  for (std::string& path : paths) {
+    const size_t end = path.find('>');
+    InodeId inode_id = 0;
+    if (!path.starts_with(kPrefix) || end == std::string::npos ||
+        !absl::SimpleAtoi(path.substr(kPrefix.size(), end - kPrefix.size()), &inode_id)) {
+      continue;
+    }
+    if (const auto found_path = adapter.get_coherence().get_inodes().find_path(inode_id)) {
+      path = (root_path / (*found_path + path.substr(end + 1))).lexically_normal();
+    }
+  }
+}
+
 // The client's part is read first, so that it describes the time of the request.
 void handle_status(const std::vector<std::string>& subdirectory_names, fuse::FuseAdapter& adapter,
                    const ControlRequest& request, ControlReplyCallback on_reply) {
-  const client::ClientStatus status = adapter.get_client().get_status();
+  client::ClientStatus status = adapter.get_client().get_status();
+  if (status.discarded) {
+    resolve_inode_prefixes(subdirectory_names, adapter, status.discarded->paths);
+  }
   // Other users could learn names from directories that they may not list.
   const bool includes_paths = request.is_from_root || status.sole_user_id == request.user_id;
   std::vector<std::string> names;
@@ -85,8 +108,8 @@ void handle_status(const std::vector<std::string>& subdirectory_names, fuse::Fus
       });
 }
 
-void handle_recover(fuse::FuseAdapter& adapter, const ControlRequest& request,
-                    ControlReplyCallback on_reply) {
+void handle_recover(const std::vector<std::string>& subdirectory_names, fuse::FuseAdapter& adapter,
+                    const ControlRequest& request, ControlReplyCallback on_reply) {
   if (!request.is_from_root) {
     on_reply(make_error(std::errc::operation_not_permitted, "only root may recover"));
     return;
@@ -97,7 +120,8 @@ void handle_recover(fuse::FuseAdapter& adapter, const ControlRequest& request,
   }
   adapter.restore_open_files();
   json report = {{"discarded", nullptr}};
-  if (const auto discarded = adapter.get_client().acknowledge_discarded_epochs()) {
+  if (auto discarded = adapter.get_client().acknowledge_discarded_epochs()) {
+    resolve_inode_prefixes(subdirectory_names, adapter, discarded->paths);
     spdlog::info("acknowledged a discard of epoch_count={}", discarded->epoch_count);
     report["discarded"] = encode_discarded_epochs(*discarded, /*includes_paths=*/true);
   }
@@ -241,7 +265,7 @@ ControlHandlers make_control_handlers(net::ThreadedRuntime& runtime, fuse::FuseA
       {"flush", make_handler(handle_flush)},
       {"fsck", make_handler(handle_fsck)},
       {"metrics", handle_metrics},
-      {"recover", make_handler(handle_recover)},
+      {"recover", make_handler(std::bind_front(handle_recover, subdirectory_names))},
       {"resume", make_handler(handle_resume)},
       {"snapshot", make_handler(handle_snapshot)},
       {"status", make_handler(std::bind_front(handle_status, subdirectory_names))},
