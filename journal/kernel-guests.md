@@ -12,6 +12,9 @@ The stage first ran two guests with eight emulated CPUs each, and never passed.
 | The periodic write of the relay saved a change that a test expected to be unsaved. | Only the guest of bug 3010 has a periodic write-back. |
 | A store caused five WRITEs in one run, and waited for a paused daemon in another. By the source, a new mount may dirty no page. | The harness sets `min_ratio` in a guest. |
 
+The stage has not yet passed as a whole, so `test.sh` runs it only by name. Its last run had one failure by [bug 3471](bugs/bug-3471-mount-start-hangs-in-guest.md) and one by a race in the
+teardown of a test. It takes about 3,600 s of CPU time on a busy host.
+
 ## What one CPU detects
 
 | Test | With 0.4.0 |
@@ -20,3 +23,15 @@ The stage first ran two guests with eight emulated CPUs each, and never passed.
 | `single_sync_deadlocks_relay.py` (the same) | Passes, so it needs `GUEST_CPU_COUNT` above 1 |
 | The scripts of bugs 3008, 3010 and 3018 (Linux 6.12) | Show their bugs |
 | Those of bug 3003 for `umount` and `syncfs` | Show it only since their stores run with `SCHED_FIFO`. That of the recall was not repeated. |
+
+## Other tests on these kernels
+
+Each ran once, on a busy host. The unfinished ones reached the host's timeout of 13 minutes, so a hang is not excluded.
+
+| Result | Tests |
+|---|---|
+| Passed on 6.1 | `test_locks.py` without its test of 80,000 rounds, and the scripts `known_large_append_split`, `read_into_mapping_lost_in_chroot`, `locked_write_after_expiry_overwrites_record`, `open_after_completed_chmod_gives_estale` and `polled_io_uring_append_overwrites` |
+| Passed on 6.12 | `read_into_mapping_lost_in_32_bit_program` |
+| Unfinished, without a failure | `test_appends.py` (11 passed), `test_daemon_process.py` (10 passed) and `io_uring_write_zeroes_saved_append` on 6.1; `lease_sweep_discards_direct_read` on 6.12 |
+
+By the source of both kernels, `is_waiting_for_inode_lock` reads `wchan` with the handlers' lock held, and that read waits for an `execve` of the thread. No run has shown a deadlock.

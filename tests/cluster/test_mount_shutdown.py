@@ -129,6 +129,7 @@ def test_umount_of_a_committed_mount_waits_for_no_statfs(start_cluster):
         subprocess.run(["umount", "-i", cluster.mounts[0]], check=True, timeout=TIMEOUT_SECONDS)
     finally:
         cluster.heal()
+    wait_until(lambda: "mount-0" not in cluster.list_running_nodes())
 
 
 @pytest.mark.parametrize(
