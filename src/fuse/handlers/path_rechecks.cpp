@@ -322,9 +322,10 @@ Result<void> recheck_link_paths(FuseRequest& request, client::Operation& operati
   return recheck_ancestors(request, operation, ancestors);
 }
 
+// The walks of other callers can sleep behind a held request, and then use its reply.
 bool has_unchecked_path(const FuseRequest& request, InodeId directory_id) {
   return !find_unchecked_ancestors(request, {directory_id}).empty() &&
-         !request.caller.may_search_all_directories();
+         (request.is_held || !request.caller.may_search_all_directories());
 }
 
 Result<void> recheck_object_path(FuseRequest& request, client::Operation& operation,
