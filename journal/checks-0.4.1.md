@@ -102,6 +102,7 @@ The third tester's recorders are among the [unmerged changes](unmerged-changes.m
 - By the code, `recheck_open` ignores an unlinked file. A walk that waits twice might open a secret that was created and deleted while its directory was closed.
 - By the source of Linux 6.1 and 6.12, reading `wchan` takes `exec_update_lock`, and `is_waiting_for_inode_lock` does that under the handlers' lock.
 - Two concurrent `mount` commands beside a container may stack two mounts, and nothing restarts a killed `unmount-hook`.
+- `getcwd` returns a temporary name within seconds while two mounts rename and exchange directories (compare bug 3403).
 - By the code, `StoredChangeSet::load_data` aborts the daemon on a read error of the state directory, and can block its event loop on a hung disk.
 
 ## Testers of the later fixes
@@ -110,6 +111,7 @@ The third tester's recorders are among the [unmerged changes](unmerged-changes.m
 |---|---|---|---|
 | Unmounts, deferred write-backs and the overdraft, at a169beb2 | Bugs 3426 to 3428 and 3502, and a false `EFBIG` from the fix of 3041 | Seven ways to end a mount beside a namespace; mapped writers on a full file system through cuts | An exhausted overdraft, the wait of bug 651, and a general load |
 | Replica moves, second cuts, lost locks and memory, at fad6ce03 | Two remainders of bug 3520, and bugs 3504 and 3505 | Spilled epochs in cuts; replacements beside damage and crashes; three seeds of writers under faults | Most of 499c9764: retired logs, the MTU, the relay to edges; the health reports |
+| Paths, mount points and permissions, at fad6ce03 | Bugs 3503 and 3506 | git, make, two linkers and SQLite on two mounts; 72 races of permissions; four loads of renames | `syncfs`, the start of a mount, direct descriptors, placeholders, and faults |
 
 ## New seeds of the cluster simulator
 

@@ -8,6 +8,8 @@ Found by an independent tester (a model), in the fixes of bugs 3029 and 3400.
 
 Root's `stat` waits for a lease, and another user's walk sleeps behind it in `d_alloc_parallel`. The owner closes an ancestor and creates a file beneath it. The user reads that file.
 
+With a move, 0.4.0 showed it in 6 of 6 rounds and 395c1682 in 0 of 9, so a later fix may have reopened that case. 395c1682 has the case with `chmod`.
+
 ## Cause
 
 The second thread sends no request while it waits. Root's reply had an attribute timeout, so that walk continued from the kernel's caches.
