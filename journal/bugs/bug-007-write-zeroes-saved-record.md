@@ -46,11 +46,16 @@ A read beside such a killed writer can get `EIO` or `SIGBUS`.
 Answering the GETXATTR of a killed writer with `EINTR` let the write continue, because the kernel ignores
 that error. The reply now claims that the attribute exists, so that a later request fails the call.
 
+For the case below, a daemon outside the initial PID namespace let each such fill wait for the lock of the inode, and failed it if the holder was stalled. That passed the
+expected failure, but gave `EIO` to a `read` beside an `lseek` in 1 of 60 resize seeds of the kernel model. A second version first searched `/proc` for a visible holder, and passed
+150 seeds. With it, `read_starves_beside_many_threads.py` (bug 780) failed in 4 of 4 runs, against 0 of 3 before: a plain `read` outlasted 13 stalled appends. It was undone,
+because that needs only ordinary calls in a container, and no real kernel has shown the loss.
+
 ## What remains
 
 A caller outside the daemon's PID namespace is refused, so it cannot open a file, and its write through a passed descriptor
 fails before the copy. Only if that write is also killed before the daemon has read its GETXATTR does it still zero the gap.
-No daemon can prevent that. In Linux 6.12, `request_wait_answer` (fs/fuse/dev.c) withdraws the request, and
+In Linux 6.12, `request_wait_answer` (fs/fuse/dev.c) withdraws the request, and
 `fuse_perform_write` (fs/fuse/file.c) calls `truncate_pagecache_range` before it sends another.
 
 `AKilledWriteOfAHiddenCallerZeroesNoData` in `tests/kernel_model/page_cache_race_test.cpp` is the expected failure. The same steps

@@ -22,10 +22,16 @@ write-back of that page gets the effect of the punch.
 The previous content of a range of up to 4 MiB is kept whole, unless five downloads of it do not suffice. Otherwise it
 is kept for the first 1 MiB and for the blocks that were filled last, up to 4 MiB.
 
+Since 0.4.1, a fill of any other block downloads it from the servers. The mount ends its epoch before the punch, and sends them no later one until the
+call has returned, for at most 2 s. The edges still get those epochs.
+
 ## Tests
 
 `tests/reproducers/history/store_after_hole_punch_lost.py` passes, also with `--partial-page`
 and `--large-hole`.
+
+`stores_to_unread_pages_during_punch_lost.py` in that directory lost 103 stores in 10 s before the download existed, and none in 12 runs with it.
+`tests/client/withheld_mutation_test.cpp` covers the withheld epochs. A first version relied on their usual delay instead, and lost 5 of 284 stores.
 
 `test_store_to_an_unread_page_during_its_zeroing_is_kept` lost the store in a range of 2 MiB in 5 of 5 runs before such a range
 was kept whole, and in 0 of 5 after. Its first version was wrong twice. Its fault was a read-ahead, which the daemon fails, so it
@@ -34,7 +40,8 @@ passed in 12 of 12 runs without the fix. It also rejected a right result, the lo
 ## Cost
 
 A punch of a file that has had pages while open with `O_RDWR` first reads up to 4 MiB of its range. Beside
-a fault in a partial page, it takes over 100 ms.
+a fault in a partial page, it takes over 100 ms. Each block that a fill must download adds a round trip, or two if earlier epochs are uncommitted.
+A punch whose content is not kept whole ends an epoch, and delays the commit of later mutations until it returns.
 
 ## Failed attempts
 
@@ -48,7 +55,8 @@ returned erased data after that call (bug 588).
 
 ## What remains
 
-The store can be lost in any other block, but only while the punch has not returned. In Linux 6.12:
+The servers no longer have the other blocks if the call waits for its commit or save, for example with `sync=always`, or because it extends a watched file. Nor do they after
+2 s, and a cut prevents the download. The store can then be lost, but only while the punch has not returned. In Linux 6.12:
 
 - `fuse_file_fallocate` blocks faults only for DAX, and calls `truncate_pagecache_range` after the reply.
 - The last loop of `truncate_inode_pages_range` sleeps on each page that a fill has locked, and then removes it even if it
@@ -75,6 +83,6 @@ The first probably never has all blocks cached at once. The second works, but it
 `memory_limit`. At that rate, a punch of 100 GiB in a disk image would take over an hour and 100 GiB. The kernel reports no `mmap`,
 so programs without a mapping would pay that too. Only its result up to 4 MiB was kept.
 
-A fix for all sizes must fetch a block only when a fill needs it, which is after the servers may have committed the punch. So they
+A fix for a call that waits for its commit must fetch a block after that commit. So the servers
 would have to keep and serve the punched blocks until the mount reports the return of the call or loses its session. That needs a
 stored record, a request that reads it, and a later release of the space.

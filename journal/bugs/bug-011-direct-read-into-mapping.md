@@ -43,6 +43,8 @@ their reads to this bug (bugs 378 and 383), and caused bugs 385 and 387. Both ch
 Failing an asynchronous read with `EIO` only if a submission names a mapping whose pages were dropped
 meanwhile. Completed entries still refused right reads (bug 577), so that was undone too.
 
+Waiting for the pins before a recall; see [bug 584](bug-584-process-vm-writev-into-mapping.md#failed-attempt).
+
 ## What remains
 
 A source on another type of file system, an asynchronous read, and an untraceable caller. No request names

@@ -1,6 +1,6 @@
 # Bug 3041: ancestor outage makes sendfile miss append
 
-Status: fixed.
+Status: fixed, except for [bug 3482](bug-3482-sendfile-skips-unknown-append.md).
 
 Found by an independent tester (a model), in 0.4.0.
 
@@ -15,7 +15,7 @@ append returned while its kernel had the old size.
 
 ## Fix
 
-At that deadline the daemon first raises the kernel's size above 2^62 bytes. `sendfile` and page faults then send a READ, which waits for the lease. The actual size
+At that deadline the daemon first raises the kernel's size above 2^62 bytes, or by one page if the mount has the file open for writing ([bug 3481](bug-3481-append-exceeds-size-limit-in-outage.md)). `sendfile` and page faults then send a READ, which waits for the lease. The actual size
 arrives under that lease, like the size after a truncation.
 
 ## Failed attempts
@@ -29,5 +29,4 @@ which a running refresh cannot tell from no change, and applied the late reply w
 
 ## Cost
 
-During such an outage, `sendfile` waits like `read`. `FIONREAD` and `AT_STATX_DONT_SYNC` show the huge size. An append on the watching mount takes its offset from
-it, so it exceeds an `RLIMIT_FSIZE`.
+During such an outage, `sendfile` waits like `read`. `FIONREAD` and `AT_STATX_DONT_SYNC` show the raised size.

@@ -17,8 +17,13 @@ arrives after a few round trips even if no other call asks for it, so a shorter 
 
 ## Attempts
 
-None was built. The read sends no request, so the daemon would have to let every runnable thread of the machine run before
-it raises a size. Each append would wait for that, and a starved thread can delay it beyond the lease; see bug 356.
+The read sends no request, so the daemon must let the possible readers run before it raises a size, for at most 1 s; see bug 356.
+
+The first version waited for all threads each time. Beside four busy processes on one CPU, the median append rose from 14 to 114 ms. At a load average of 160,
+the cluster tests of appends beside readers did not end within several minutes.
+
+The second did that only once for each open file. It then gave the file no attribute timeout, and waited only for the threads that had sent a GETATTR. It passed the expected
+failure, and the median append took 14.6 ms. But the kernel model's seed 1006000000274 then gave `EIO` to a store, apparently as in bug 24. That version is left to finish.
 
 ## Tests
 

@@ -14,8 +14,8 @@ After five downloads, the punch kept the content of no block, not even of the mo
 
 ## Fix
 
-It then keeps the most recently used ranges. A store to an older one is a case of
-[bug 9](bug-009-store-after-punch-lost.md), which also has the attempts to keep the whole content.
+It then keeps the most recently used ranges. For an older one it downloads the block when a fill needs it; see
+[bug 9](bug-009-store-after-punch-lost.md), which also has what remains.
 
 ## Tests
 

@@ -21,7 +21,17 @@ cannot close the race in kernels with the eviction counter: their `fuse_change_a
 it stores the new timeout, and an invalidation leaves the old timeout in place.
 
 Two methods would be right. The kernel could cache no attributes, which costs a request for each name on each path and for each
-`read`. Or each change and recall could wait for a `statx` by the daemon. Neither was built.
+`read`. Or each change and recall could wait for a `statx` by the daemon. The first was built for regular files only, and undone, because
+builds no longer ran at local speed. Directories would need it too. These are the medians of three alternating runs on an overloaded machine, with 783 C++ headers:
+
+| Workload | With timeouts | Without |
+|---|---|---|
+| Ten `stat` calls on each | 25 ms | 179 ms |
+| The same in eight processes | 53 ms | 910 ms |
+| Open, read and close each | 39 ms | 74 ms |
+| `g++ -E` of `bits/stdc++.h` | 241 ms | 338 ms |
+
+The second was not built. It would add a `statx` and its request to each `write`, `create` and `unlink`.
 
 ## Tests
 

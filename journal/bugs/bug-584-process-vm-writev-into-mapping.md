@@ -23,6 +23,15 @@ Since [bug 3011](bug-3011-local-call-discards-read-into-mapping.md), no local wr
   reports none. `unpin_user_pages_dirty_lock` then dirties a page that has no file.
 - `/proc` does not show the call of a running thread, and a call can start after any scan.
 
+## Failed attempt
+
+A prototype evicted the pages before each invalidation, by methods that spare pinned ones: `sync_file_range`, `MADV_PAGEOUT` in each mapping process, and
+`POSIX_FADV_DONTNEED`, until `cachestat` showed none or for 1 s. `--remote` still lost 0.9 to 2.8 MB in 6 of 6 runs, against 0.6 to 1.8 MB in 3 of 3 without it.
+106 of 439 evictions lasted the whole second. It was undone.
+
+The probable reason is that the call keeps its first pages pinned while it faults in the next, and a recall holds that fill. So the recall would have to start again until the call
+has returned, which a series of calls prevents. `MADV_PAGEOUT` also skips a page that two processes map.
+
 ## Tests
 
 `tests/reproducers/programs/process_vm_writev_into_mapping_lost.py` passes, also with `--sparse`. With `--remote` it is the expected failure.

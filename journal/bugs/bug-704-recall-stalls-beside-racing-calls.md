@@ -1,6 +1,6 @@
 # Bug 704: a recall stalls beside racing calls on one file
 
-Status: open, not reproduced.
+Status: open. A stall of this kind is reproduced and traced.
 
 Found by an independent tester (a model).
 
@@ -33,3 +33,15 @@ original script was not kept. It is a race, and has not shown the stall.
 
 Bugs 902 and 1051 were stalls of the same kind, and are fixed. After that, one run of the script at a load average above 100 logged no drain
 of 1 s or more on a file with a held request. Nothing shows that they caused the two stalls.
+
+## Trace
+
+The workload of `tests/reproducers/leads/read_beside_io_uring_truncations_gives_eio.py` stalled single calls for 30 to 68 s in 3 of 3 runs on Linux 7.3, with `ftruncate` and with
+io_uring. No session expired, and other mounts kept changing the file. Kernel stacks and a build that logged each wait of a fill showed this cycle:
+
+1. A truncation has its reply, holds the lock of the inode, and sleeps on the page of a fill in `fuse_do_setattr`.
+2. The daemon no longer tracks that call as a resize. So a recall does not wait for it, and another mount shrinks the file.
+3. The kernel ignores each refresh of the smaller size. The fill would fail after three of them at one size, but the next recall postpones it first.
+4. The other mount's next size resets that count.
+
+Why the resize of step 2 ends early is unknown. Nothing shows that this cycle caused the two original stalls.

@@ -93,8 +93,27 @@ class SessionClient final : public Client {
   void read_committed_block(InodeId inode_id, const proto::Status& status,
                             const std::function<void(const std::string*)>& on_data) override {
     if (Session* session = sessions_.get_session()) {
-      session->block_reader.read_committed_block(inode_id, status, on_data);
+      session->block_reader.read_uncached_block({inode_id, status.size_bytes() / kBlockBytes},
+                                                status.change_time_ns(), /*after_sequence=*/0,
+                                                on_data);
     }
+  }
+
+  std::shared_ptr<const Sequence> withhold_mutations(Duration timeout) override {
+    Session* session = sessions_.get_session();
+    return session != nullptr ? session->pipeline.withhold_mutations(timeout) : nullptr;
+  }
+
+  bool read_earlier_block(const Key& block_key, Sequence sequence,
+                          const std::function<void(const std::string*)>& on_data) override {
+    Session* session = sessions_.get_session();
+    if (session == nullptr || session->pipeline.get_accepted_sequence() < sequence ||
+        session->pipeline.get_backlog().get_sent_sequence() > sequence) {
+      return false;
+    }
+    session->block_reader.read_uncached_block(block_key, /*committed_change_time_ns=*/0, sequence,
+                                              on_data);
+    return true;
   }
 
   bool may_truncation_wait(InodeId inode_id) override {

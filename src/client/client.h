@@ -164,6 +164,14 @@ class Client {
   // gets null if the file has changed since, or if the credential may not read it.
   virtual void read_committed_block(InodeId inode_id, const proto::Status& status,
                                     const std::function<void(const std::string*)>& on_data) = 0;
+  // Returns the last accepted sequence, or null without a session. While that result exists, no
+  // later mutation is sent to the servers, for at most `timeout`.
+  virtual std::shared_ptr<const Sequence> withhold_mutations(Duration timeout) = 0;
+  // Reads a block of a leased file from the servers, once they have committed `sequence`. Returns
+  // false if a later mutation has been sent; one that is sent meanwhile can change the result.
+  // `on_data` gets null after an error, and does not run if the session ends.
+  virtual bool read_earlier_block(const Key& block_key, Sequence sequence,
+                                  const std::function<void(const std::string*)>& on_data) = 0;
   // Whether a truncation of a file with reserved pages may have to wait for its data or its save.
   [[nodiscard]] virtual bool may_truncation_wait(InodeId inode_id) = 0;
   // See UpperCache::list_watched_inodes.

@@ -93,6 +93,8 @@ class WatchingMounts : public testing::Test {
     return paths;
   }
 
+  uint64_t append_with_unreadable_size(int flags, const std::string& data);
+
   SimulatedCluster cluster_{{.site_count = 2}};
   TestClient& remote_ = add_writer(cluster_, "/d");
   History history_;
@@ -108,11 +110,12 @@ TEST_F(WatchingMounts, ConsecutiveMovesReachTheOtherKernelBeforeTheyReturn) {
   EXPECT_THAT(move_watched_directories(5s), testing::Each(testing::EndsWith("/new/build")));
 }
 
-// sendfile stops at the kernel's size without a request.
-TEST_F(WatchingMounts, AnAppendWhoseSizeIsUnreadableLeavesNoFalseEndOfFile) {
-  ASSERT_OK(remote_.create_file("/d/log", "a"));
+// Returns the kernel's size of a file of one byte that is open with `flags`, after the other mount
+// has appended `data`. sendfile stops at that size without a request.
+uint64_t WatchingMounts::append_with_unreadable_size(int flags, const std::string& data) {
+  EXPECT_THAT(remote_.create_file("/d/log", "a"), Succeeds());
   File file;
-  run_thread(first_, [&] { file = open_file(first_, "d/log", O_RDONLY).value(); });
+  run_thread(first_, [&] { file = open_file(first_, "d/log", flags).value(); });
   // The read of the size then waits for the writer, as it would for the shard of an ancestor.
   cluster_.get_network().set_message_filter([](const auto&, const auto&, proto::Message& message) {
     for (const InodeId inode_id : message.shard_request().acquire().committed_status_ids()) {
@@ -122,14 +125,28 @@ TEST_F(WatchingMounts, AnAppendWhoseSizeIsUnreadableLeavesNoFalseEndOfFile) {
     return true;
   });
   run_thread(second_, [&] {
-    ASSERT_OK(write_file(open_file(second_, "d/log", O_WRONLY | O_APPEND).value(), 0, "b"));
+    ASSERT_OK(write_file(open_file(second_, "d/log", O_WRONLY | O_APPEND).value(), 0, data));
   });
-  EXPECT_GT(file.get_inode().get_size_bytes(), 2);
+  const uint64_t size_bytes = file.get_inode().get_size_bytes();
   run_thread(first_, [&] {
     EXPECT_EQ(read_page(file.handle, 0).value()->data.substr(0, 2), "ab");
-    EXPECT_EQ(file.get_inode().get_size_bytes(), 2);
+    EXPECT_EQ(file.get_inode().get_size_bytes(), 1 + data.size());
     file = {};
   });
+  return size_bytes;
+}
+
+TEST_F(WatchingMounts, AnAppendWhoseSizeIsUnreadableLeavesNoFalseEndOfFile) {
+  EXPECT_GT(append_with_unreadable_size(O_RDONLY, "b"), kGiB);
+}
+
+TEST_F(WatchingMounts, AnAppendWhoseSizeIsUnreadableRaisesThatOfAWritableFileByOnePage) {
+  EXPECT_EQ(append_with_unreadable_size(O_RDWR, "b"), 1 + kPageBytes);
+}
+
+TEST_F(WatchingMounts, ALongAppendWhoseSizeIsUnreadableLeavesNoFalseEndOfAWritableFile) {
+  const uint64_t size_bytes = append_with_unreadable_size(O_RDWR, std::string(2 * kPageBytes, 'b'));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(size_bytes, 2 * kPageBytes) << "bug 3482", "bug 3482");
 }
 
 TEST_F(WatchingMounts, AMoveReachesAKernelThatRenamesWithinAnotherDirectory) {

@@ -109,21 +109,23 @@ void BlockReader::read_blocks(std::vector<VersionedBlock> blocks,
   }
 }
 
-void BlockReader::read_committed_block(InodeId inode_id, const proto::Status& status,
-                                       const std::function<void(const std::string*)>& on_data) {
-  proto::ShardRequest request = make_block_request(
-      {{.key = {inode_id, status.size_bytes() / kBlockBytes}}}, proto::BLOCK_FORMAT_DATA);
-  request.mutable_read_blocks()->set_committed_change_time_ns(status.change_time_ns());
-  requester_.send_request(std::move(request), {.shard_id = get_shard_id(inode_id)},
-                          [on_data](const Result<proto::ShardReply>& reply) {
-                            if (!reply || !reply->read_blocks().unleased_inode_ids().empty()) {
-                              on_data(nullptr);
-                              return;
-                            }
-                            const auto& blocks = reply->read_blocks().blocks();
-                            const std::string hole;
-                            on_data(blocks.empty() ? &hole : &blocks[0].data());
-                          });
+void BlockReader::read_uncached_block(const Key& block_key, int64_t committed_change_time_ns,
+                                      Sequence after_sequence,
+                                      const std::function<void(const std::string*)>& on_data) {
+  proto::ShardRequest request = make_block_request({{.key = block_key}}, proto::BLOCK_FORMAT_DATA);
+  request.mutable_read_blocks()->set_committed_change_time_ns(committed_change_time_ns);
+  requester_.send_request(
+      std::move(request),
+      {.shard_id = get_shard_id(block_key.inode_id), .after_sequence = after_sequence},
+      [on_data](const Result<proto::ShardReply>& reply) {
+        if (!reply || !reply->read_blocks().unleased_inode_ids().empty()) {
+          on_data(nullptr);
+          return;
+        }
+        const auto& blocks = reply->read_blocks().blocks();
+        const std::string hole;
+        on_data(blocks.empty() ? &hole : &blocks[0].data());
+      });
 }
 
 void BlockReader::receive_hints(const SharedRead& read,

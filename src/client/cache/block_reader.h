@@ -29,9 +29,11 @@ class BlockReader {
   // `shares_download` it neither claims a value nor waits for another mount's claim on one.
   void read_blocks(std::vector<VersionedBlock> blocks, const ShardRequestOptions& options,
                    bool shares_download, ReplyHandler on_reply);
-  // Implements Client::read_committed_block, and bypasses the caches.
-  void read_committed_block(InodeId inode_id, const proto::Status& status,
-                            const std::function<void(const std::string*)>& on_data);
+  // Implements Client::read_committed_block and Client::read_earlier_block. See
+  // proto::ReadBlocksRequest and ShardRequestOptions for the arguments.
+  void read_uncached_block(const Key& block_key, int64_t committed_change_time_ns,
+                           Sequence after_sequence,
+                           const std::function<void(const std::string*)>& on_data);
 
  private:
   struct Read;

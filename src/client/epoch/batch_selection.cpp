@@ -57,7 +57,8 @@ BatchSelection select_batch(const Backlog& backlog, const BatchLimits& limits) {
     const bool is_preferred = candidate.folded_bytes <= limits.preferred_bytes &&
                               epoch->last_sequence <= limits.preferred_last_sequence;
     if (epoch != first &&
-        (record_count > kMaxBatchRecordCount || (is_selection_acceptable && !is_preferred))) {
+        (record_count > kMaxBatchRecordCount || epoch->last_sequence > limits.max_last_sequence ||
+         (is_selection_acceptable && !is_preferred))) {
       break;
     }
     if (epoch != first && candidate.folded_bytes > limits.max_bytes) {

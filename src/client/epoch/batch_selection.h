@@ -12,6 +12,7 @@ struct BatchLimits {
   uint64_t max_bytes = 0;
   uint64_t preferred_bytes = 0;
   Sequence preferred_last_sequence = 0;
+  Sequence max_last_sequence = UINT64_MAX;
 };
 
 struct BatchSelection {

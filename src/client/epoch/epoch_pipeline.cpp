@@ -118,6 +118,13 @@ void EpochPipeline::seal_epoch() {
   }
 }
 
+std::shared_ptr<const Sequence> EpochPipeline::withhold_mutations(Duration timeout) {
+  seal_epoch();
+  auto last_sequence = std::make_shared<const Sequence>(get_accepted_sequence());
+  reintegrator_.add_send_limit(last_sequence, timeout);
+  return last_sequence;
+}
+
 void EpochPipeline::append_open_epoch() {
   SealedEpoch sealed = open_epoch_.seal_epoch(blocks_, backlog_.get_sent_sequence());
   sealed.seal_time = context_.runtime.get_time();

@@ -42,6 +42,8 @@ class EpochPipeline {
   // Whether the backlog can take another mutation. If not, it is draining.
   [[nodiscard]] bool has_capacity() const;
   void seal_epoch();
+  // Implements Client::withhold_mutations. The edges still receive them.
+  [[nodiscard]] std::shared_ptr<const Sequence> withhold_mutations(Duration timeout);
 
   [[nodiscard]] Sequence get_accepted_sequence() const {
     return open_epoch_.get_accepted_sequence();

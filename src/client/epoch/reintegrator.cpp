@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <chrono>
 #include <iterator>
 #include <memory>
 #include <utility>
@@ -25,6 +26,7 @@ constexpr uint64_t kMaxInFlightBytes = 64 * kMiB;
 constexpr int kFoldAgeDivisor = 3;
 // The estimate of a batch counts the epochs that only the link compresses at their full size.
 constexpr int kTransferEstimateDivisor = 4;
+constexpr Duration kSendLimitPollInterval = std::chrono::milliseconds(1);
 
 // A recovery transfers the epochs unfolded, from each edge. They may take this multiple of the
 // link's limit.
@@ -64,6 +66,18 @@ void Reintegrator::request_upload(Sequence sequence) {
   }
 }
 
+void Reintegrator::add_send_limit(std::weak_ptr<const Sequence> last_sequence, Duration timeout) {
+  expire_send_limits();
+  send_limits_.push_back({std::move(last_sequence), context_.runtime.get_time() + timeout});
+}
+
+Sequence Reintegrator::expire_send_limits() {
+  std::erase_if(send_limits_, [now = context_.runtime.get_time()](const SendLimit& limit) {
+    return limit.last_sequence.expired() || now >= limit.deadline;
+  });
+  return send_limits_.empty() ? UINT64_MAX : *send_limits_.front().last_sequence.lock();
+}
+
 bool Reintegrator::has_capacity() const {
   return backlog_.get_size_bytes() < get_stored_limit_bytes() &&
          backlog_.get_held_upload_bytes() + in_flight_upload_bytes_ <
@@ -91,9 +105,15 @@ void Reintegrator::send_due_batches() {
       }
       return;
     }
+    BatchLimits limits = get_batch_limits((*last_due)->last_sequence);
+    limits.max_last_sequence = expire_send_limits();
+    if (first->last_sequence > limits.max_last_sequence) {
+      send_limit_timer_.start_once(kSendLimitPollInterval, [this] { send_due_batches(); });
+      return;
+    }
     start_batch(first, first->first_sequence <= last_unfolded_sequence_
                            ? BatchSelection{1, first->size_bytes}
-                           : select_batch(backlog_, get_batch_limits((*last_due)->last_sequence)));
+                           : select_batch(backlog_, limits));
   }
 }
 

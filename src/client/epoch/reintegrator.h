@@ -34,6 +34,9 @@ class Reintegrator {
   void request_upload(Sequence sequence);
   // The same for epochs that a call or another session waits for, which no encoding may delay.
   void request_flush(Sequence sequence);
+  // Sends no epoch after `last_sequence`, which must end one, while that exists and until
+  // `timeout`.
+  void add_send_limit(std::weak_ptr<const Sequence> last_sequence, Duration timeout);
   // Call it when the backlog has grown.
   void send_due_batches();
   // Whether the link can carry the backlog within the time that a recall may take.
@@ -48,6 +51,10 @@ class Reintegrator {
     uint64_t size_bytes = 0;    // 0 until it is folded.
     TimePoint send_time;
   };
+  struct SendLimit {
+    std::weak_ptr<const Sequence> last_sequence;
+    TimePoint deadline;
+  };
   using EpochIterator = Backlog::Epochs::const_iterator;
 
   [[nodiscard]] std::optional<EpochIterator> find_last_due_epoch(const EpochIterator& first) const;
@@ -56,6 +63,8 @@ class Reintegrator {
   [[nodiscard]] uint64_t get_max_batch_bytes() const;
   [[nodiscard]] BatchLimits get_batch_limits(Sequence due_sequence) const;
   [[nodiscard]] bool can_send_batch() const;
+  // Returns the lowest limit that remains, or UINT64_MAX.
+  Sequence expire_send_limits();
   void start_batch(const EpochIterator& first, const BatchSelection& selection);
   void send_batch(Sequence first_sequence, std::string change_set);
   void receive_reply(const Batch& batch, const proto::Message& reply);
@@ -74,6 +83,8 @@ class Reintegrator {
   // After a rejection these epochs go one by one, so that the valid ones among them commit.
   Sequence last_unfolded_sequence_ = 0;
   bool is_stopped_ = false;
+  std::deque<SendLimit> send_limits_;  // In ascending order.
+  Timer send_limit_timer_{context_.runtime};
   Timer fold_timer_;
   Lifetime folds_;
 };

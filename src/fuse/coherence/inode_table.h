@@ -51,6 +51,7 @@ struct KernelInode {
   std::optional<pid_t> attribute_thread_id;
 
   uint32_t open_count = 0;
+  uint32_t writable_count = 0;
   uint32_t mappable_count = 0;  // Handles that allow a shared writable mapping.
   uint32_t orphan_report_count = 0;
   // While its permissions are unconfirmed, the kernel's copy may grant these of R_OK, W_OK and X_OK

@@ -10,8 +10,8 @@ void visit_scalar_fields(KernelInode& inode, auto visitor) {
   auto& [lookup_count, name_keys, change_count, invalidation_id, reported, reported_time_ns,
          min_size_bytes, former_size_filter, outdated_sizes, access_sequence, acl_sequence,
          acl_hash, notification_count, last_thread_id, attribute_thread_id, open_count,
-         mappable_count, orphan_report_count, lost_access_mask, is_directory, is_reported,
-         is_size_confirmed, has_shrunk, are_permissions_confirmed, may_have_old_group,
+         writable_count, mappable_count, orphan_report_count, lost_access_mask, is_directory,
+         is_reported, is_size_confirmed, has_shrunk, are_permissions_confirmed, may_have_old_group,
          has_attributes, has_extending_write, has_refreshed_size, has_pages, has_refused_pages,
          lacks_space, is_write_denied, has_recalled_name, may_be_mapped, reported_link_count,
          may_lack_links] = inode;
@@ -19,11 +19,11 @@ void visit_scalar_fields(KernelInode& inode, auto visitor) {
   visitor(size_bytes, mode, user_id, group_id, lookup_count, change_count, invalidation_id,
           reported_time_ns, min_size_bytes, former_size_filter, outdated_sizes.begin,
           outdated_sizes.end, access_sequence, acl_sequence, acl_hash, notification_count,
-          last_thread_id, attribute_thread_id, open_count, mappable_count, orphan_report_count,
-          lost_access_mask, is_directory, is_reported, is_size_confirmed, has_shrunk,
-          are_permissions_confirmed, may_have_old_group, has_attributes, has_extending_write,
-          has_refreshed_size, has_pages, has_refused_pages, lacks_space, is_write_denied,
-          has_recalled_name, may_be_mapped, reported_link_count, may_lack_links);
+          last_thread_id, attribute_thread_id, open_count, writable_count, mappable_count,
+          orphan_report_count, lost_access_mask, is_directory, is_reported, is_size_confirmed,
+          has_shrunk, are_permissions_confirmed, may_have_old_group, has_attributes,
+          has_extending_write, has_refreshed_size, has_pages, has_refused_pages, lacks_space,
+          is_write_denied, has_recalled_name, may_be_mapped, reported_link_count, may_lack_links);
 }
 
 }  // namespace

@@ -18,6 +18,8 @@ namespace epochfs::fuse {
 
 // How the kernel must treat one open file. It always keeps the cached pages.
 struct OpenMode {
+  [[nodiscard]] bool is_writable() const { return is_direct || is_mappable; }
+
   bool is_direct = false;    // Its reads and writes bypass the page cache.
   bool is_mappable = false;  // It allows a shared writable mapping.
 };

@@ -24,6 +24,9 @@ inline constexpr Duration kProbeInterval = std::chrono::seconds(1);
 struct Punch {
   ByteRange range;
   std::map<uint64_t, std::string> erased_parts;  // Some of its previous content, by offset.
+  // From Client::withhold_mutations, if the servers must keep the remaining content.
+  std::shared_ptr<const Sequence> previous_sequence;
+  std::map<uint64_t, TimePoint> download_deadlines;  // Of further parts, by offset.
 };
 
 // A system call that may still change the kernel's size or truncate its pages; see resizes.cpp.
@@ -47,7 +50,7 @@ struct Resize {
   std::vector<ByteRange> written_back_ranges;  // While it has had an unknown range.
   // The size of the file after the last request, if that may be a part of a longer append.
   std::optional<uint64_t> append_end_offset;
-  std::shared_ptr<const Punch> punch;
+  std::shared_ptr<Punch> punch;
   uint64_t stall_sequence = 0;  // The drains that started before this no longer wait for it.
 };
 
@@ -100,7 +103,7 @@ class ResizeTracker : CoherenceContext {
   void set_append_end_offset(InodeId inode_id, std::optional<uint64_t> offset) {
     locked_resizes_.at(inode_id).append_end_offset = offset;
   }
-  void set_punch(InodeId inode_id, const std::shared_ptr<const Punch>& punch) {
+  void set_punch(InodeId inode_id, const std::shared_ptr<Punch>& punch) {
     locked_resizes_.at(inode_id).punch = punch;
   }
   void set_unknown_data(InodeId inode_id, bool is_unknown);

@@ -201,8 +201,9 @@ class WriteCoherence : CoherenceContext {
                                    uint64_t max_size_bytes);
 
   // allocations.cpp
-  Result<std::shared_ptr<const Punch>> prepare_punch(Request& request, client::Operation& operation,
-                                                     const ByteRange& range);
+  Result<void> download_erased_part(Request& fill, const Resize& resize);
+  Result<std::shared_ptr<Punch>> prepare_punch(Request& request, client::Operation& operation,
+                                               const ByteRange& range);
   void record_filled_range(const Request& fill);
   [[nodiscard]] const Resize* find_punch(const Request& request) const;
   Result<bool> is_punch_blocked(Request& request, const Resize& resize);

@@ -73,6 +73,13 @@ Result<void> ProcessChecks::isolate_lost_mappings(FuseRequest& open, client::Ope
   return tl::unexpected(Error{kPostponed});
 }
 
+bool ProcessChecks::has_lost_handle(InodeId inode_id) const {
+  return std::ranges::any_of(client_.get_lost_lock_handles(), [&](uint64_t file_handle) {
+    const FileHandle* handle = handles_.find_handle(file_handle);
+    return handle != nullptr && handle->inode_id == inode_id;
+  });
+}
+
 bool ProcessChecks::has_only_lost_handles(InodeId inode_id) const {
   const auto is_lost = [this](uint64_t file_handle) { return client_.has_lost_lock(file_handle); };
   return handles_.has_handle(inode_id, FileUse::kWrite) &&

@@ -67,6 +67,8 @@ class ProcessChecks {
 
   [[nodiscard]] LockWaiters& get_lock_waiters() { return lock_waiters_; }
   [[nodiscard]] DescriptorProber& get_prober() { return prober_; }
+  // Whether a descriptor of the file has lost a lock.
+  [[nodiscard]] bool has_lost_handle(InodeId inode_id) const;
 
  private:
   [[nodiscard]] Result<void> check_no_lost_lock(FuseRequest& request,

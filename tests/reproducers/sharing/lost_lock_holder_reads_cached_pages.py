@@ -2,17 +2,19 @@
 
 Trigger: a process on mount 0 holds a flock, and a cut outlasts its session. Mount 1 takes the lock
 and writes the first half of an update. An unrelated process on mount 0 reads the file, which fills
-the page cache. The holder then calls `sendfile` on its locked descriptor.
+the page cache. The holder then calls `sendfile` on its locked descriptor. It is a race.
+With --later, the holder repeats its call until the daemon has had time to drop the page.
 Expected: EIO.
 Control: the holder calls `pread`.
 """
 
 import fcntl
 import os
+import sys
 
 from support.cluster import start_cluster
 from support.files import read_file, write_file
-from support.processes import require_within
+from support.processes import require_within, wait_until
 from support.runner import IS_CONTROL, run_reproducer
 
 # The kernel may evict the page between the two reads of an attempt.
@@ -42,6 +44,8 @@ def run_case():
             results = set()
             for _ in range(ATTEMPT_COUNT):
                 assert read_file(path) == b"new-old"
+                if "--later" in sys.argv and results <= {"EIO"}:
+                    wait_until(lambda: holder.run_call(read_record, descriptor, 7, 0) == "EIO", 10)
                 results.add(holder.run_call(read_record, descriptor, 7, 0))
         return {"EIO"}, results
 
