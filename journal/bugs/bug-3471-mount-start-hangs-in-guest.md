@@ -11,7 +11,7 @@ One of about 300 clusters in guests did not start: a mount was not ready after 1
 ## Cause
 
 Unknown. One candidate is what remains of bug 3460: the store to an `ErrorFile` waits for an early WRITE with the lock of the daemon's address space.
-If another thread then calls `mmap`, a worker that faults cannot answer.
+If another thread then calls `mmap`, a worker that faults cannot answer. But 75 further clusters started with the trigger of that bug.
 
 ## Fix left to try
 
