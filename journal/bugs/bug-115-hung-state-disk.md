@@ -23,7 +23,7 @@ most 1 s.
 
 ## What remains
 
-The start of a daemon, and its exit after the flush, still wait for that disk.
+The start of a daemon, and its exit after the flush, still wait for that disk: [bug 3533](bug-3533-hung-state-directory-blocks-exit.md).
 
 ## Tests
 

@@ -14,11 +14,12 @@ Only the `admin` client subtracted the damaged replicas. The metric `shard_healt
 
 ## Fix
 
-The leader omits them from each status and report. The `admin` client still does so for older servers.
+The leader omits them from each status and report. The `admin` client still does so for older servers. A follower reports its damage at once to each leader,
+instead of within a second.
 
 ## Tests
 
-`tests/reproducers/core/mount_status_calls_damaged_replica_healthy.py`.
+`tests/reproducers/core/mount_status_calls_damaged_replica_healthy.py` and `RaftDamage.LeaderLearnsOfDamageBeforeThePeriodicReport`.
 
 ## Cost
 

@@ -23,7 +23,7 @@ daemon inspects the threads of the waiting reads every 20 ms, and ends the wait 
 ## What remains
 
 If the reader is hidden from the daemon, the `close` takes 2 s, or with a `flock` waits for the read. If a read-ahead of
-one page takes longer than those 2 s, bug 349 can recur.
+one page takes longer than those 2 s, bug 349 could recur: [bug 3532](bug-3532-ofd-lock-outlives-close-beside-page-prefetch.md).
 
 ## Tests
 

@@ -17,7 +17,7 @@ with `EINTR`, so the kernel kept its caches. Only a mutation that waited for its
 ## Fix
 
 That reply starts an invalidation of the name, and of the attributes of the parent and the file. As for such a mutation, it is
-asynchronous, so a call just after the signal can still miss the link. A killed `fchmod` did not show the bug.
+asynchronous, so a call just after the signal could still miss the link: [bug 3531](bug-3531-killed-link-absent-after-exit.md). A killed `fchmod` did not show the bug.
 
 ## Tests
 

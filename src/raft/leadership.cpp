@@ -204,18 +204,28 @@ std::optional<ServerId> Leadership::find_successor() const {
   // A new leader serves only once it has applied the whole log. While all stores lag, only a
   // shutdown justifies that wait.
   const Progress& progress = recent_progress_.front();
+  std::optional<ServerId> impaired_id;
   for (const ServerId member_id : list_caught_up_member_ids(
            context_.is_shutting_down() ? progress.applied_index : progress.commit_index)) {
     const auto follower = followers_.find(member_id);
     const bool is_suitable = member_id == membership.target_ids(0) || context_.is_stopping() ||
                              (is_surplus && contains_server(membership.target_ids(), member_id));
-    if (is_suitable && follower != followers_.end() &&
-        context_.counts_in_quorum(membership, member_id) && !follower->second.is_stopping() &&
-        follower->second.get_silent_tick_count() < kMaxSuccessorSilentTicks) {
+    if (!is_suitable || follower == followers_.end() ||
+        !context_.counts_in_quorum(membership, member_id) ||
+        follower->second.get_silent_tick_count() >= kMaxSuccessorSilentTicks) {
+      continue;
+    }
+    if (!follower->second.is_stopping()) {
       return member_id;
     }
+    if (const auto& health = follower->second.get_store_health();
+        health && (health->damaged_interval_count() != 0 ||
+                   health->origin() == proto::STORE_ORIGIN_OLD_REPAIR)) {
+      impaired_id = impaired_id.value_or(member_id);
+    }
   }
-  return std::nullopt;
+  // An impaired store serves most keys, and a stalled disk serves none.
+  return context_.has_stalled_disk() ? impaired_id : std::nullopt;
 }
 
 bool Leadership::removes_repair_source(const proto::ShardMembership& next) const {

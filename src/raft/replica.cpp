@@ -52,6 +52,11 @@ class RaftReplica final : public Replica {
   }
 
   void receive_message(proto::RaftMessage message) override {
+    // A leader whose disk has stalled may choose an impaired successor. The next tick restores
+    // this.
+    if (message.has_transfer_request()) {
+      context_.set_store_impaired(false);
+    }
     const std::optional<proto::RaftMessage> transfer = core_.receive_message(std::move(message));
     report_lost_leadership();
     if (transfer && transfer->has_snapshot_chunk()) {

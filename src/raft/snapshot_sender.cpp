@@ -17,6 +17,17 @@ constexpr uint64_t kLargeChunksPerWindow = 4;
 constexpr uint64_t kMaxWritePauseTicks = 10;
 constexpr uint64_t kWaitLogTicks = 50;
 
+// Whether the follower's store may have records that `damage`'s store lacks, and must be kept.
+bool may_have_better_store(const FollowerProgress& follower,
+                           const storage::DamageRegistry& damage) {
+  const std::optional<proto::StoreHealth>& health = follower.get_store_health();
+  if (damage.has_damage()) {
+    return follower.has_own_store() || !health;
+  }
+  return damage.get_origin() == proto::STORE_ORIGIN_OLD_REPAIR && follower.has_own_store() &&
+         (!health || health->origin() != proto::STORE_ORIGIN_OLD_REPAIR);
+}
+
 }  // namespace
 
 void SnapshotSender::advance_tick() {
@@ -93,9 +104,7 @@ void SnapshotSender::update_transfer(const Leadership& leadership, ServerId foll
     found = transfers_.end();
   }
   if (found == transfers_.end()) {
-    if (!store_.can_create_snapshot() ||
-        (store_.get_damage().has_damage() &&
-         (follower.has_own_store() || !follower.get_store_health()))) {
+    if (!store_.can_create_snapshot() || may_have_better_store(follower, store_.get_damage())) {
       return;
     }
     found = transfers_
@@ -134,12 +143,15 @@ void SnapshotSender::update_transfer(const Leadership& leadership, ServerId foll
   follower.set_snapshot_index(transfer.stream.get_position().index);
 }
 
-// Whether a peer may still supply this member's damaged keys. A finished copy could form a majority
-// without that peer, whose store would then fall behind the log and be erased.
+// Whether a peer may still supply this member's damaged keys, or those that release 0.4.0 has
+// dropped. A finished copy could form a majority without that peer, whose store would then fall
+// behind the log and be erased.
 bool SnapshotSender::awaits_repair(const Leadership& leadership) const {
   const storage::DamageRegistry& damage = store_.get_damage();
-  if (std::ranges::all_of(damage.get_intervals()->list_intervals(),
-                          [&](const auto& interval) { return damage.is_unrepairable(interval); })) {
+  const bool has_ended =
+      std::ranges::all_of(damage.get_intervals()->list_intervals(),
+                          [&](const auto& interval) { return damage.is_unrepairable(interval); });
+  if (has_ended && damage.get_origin() != proto::STORE_ORIGIN_OLD_REPAIR) {
     return false;
   }
   // In two cases the repair does not end although all peers answer.
@@ -152,7 +164,7 @@ bool SnapshotSender::awaits_repair(const Leadership& leadership) const {
     is_repair_blocked =
         is_repair_blocked || (peer.get_minimum_snapshot_index() && peer.has_own_store());
   }
-  return !is_repair_blocked;
+  return !has_ended && !is_repair_blocked;
 }
 
 // A transfer must be faster than the log grows. A long log ends the throttling and enlarges chunks.

@@ -32,6 +32,20 @@ bool is_group_stable(const Leadership& leadership) {
          });
 }
 
+// Whether the shard would stop committing during a copy to the follower, only because another one
+// is down. A member without a store acknowledges no entry.
+bool is_needed_for_quorum(const RaftContext& context, const Leadership& leadership,
+                          ServerId follower_id) {
+  const auto is_down = [&](ServerId id) {
+    const auto follower = leadership.get_followers().find(id);
+    return follower != leadership.get_followers().end() && !follower->second.is_responsive();
+  };
+  const proto::ShardMembership& membership = context.get_membership();
+  return context.has_quorum(membership, [&](ServerId id) { return id != follower_id; }) &&
+         !context.has_quorum(membership,
+                             [&](ServerId id) { return id != follower_id && !is_down(id); });
+}
+
 }  // namespace
 
 StoreMaintenance::StoreMaintenance(Runtime& runtime, RaftContext& context, RaftCore& core,
@@ -74,6 +88,17 @@ void StoreMaintenance::advance_tick() {
 void StoreMaintenance::continue_work() {
   repairer_.continue_repair();
   source_.serve_requests();
+  report_new_damage();
+}
+
+// Until the next periodic report, the leader would count this member as healthy.
+void StoreMaintenance::report_new_damage() {
+  const std::optional<ServerId> leader_id = core_.get_leader_id();
+  if (!leader_id || leader_id == context_.get_server_id() || !store_.get_damage().has_damage()) {
+    damage_report_term_ = 0;
+  } else if (std::exchange(damage_report_term_, context_.get_term()) != context_.get_term()) {
+    *context_.add_message(*leader_id).mutable_store_health() = get_health();
+  }
 }
 
 void StoreMaintenance::receive_message(const proto::RaftMessage& message) {
@@ -179,7 +204,8 @@ void StoreMaintenance::permit_replacement(const Leadership& leadership) {
             .get_store_health()
             .value_or(proto::StoreHealth())
             .awaits_verification() ||
-        !std::exchange(is_copying, true)) {
+        (!is_needed_for_quorum(context_, leadership, follower_id) &&
+         !std::exchange(is_copying, true))) {
       context_.add_message(follower_id)
           .mutable_replacement_permit()
           ->set_replaces_old_repair(replaces_old_repair);

@@ -32,6 +32,7 @@ class StoreMaintenance {
 
  private:
   void report_impairment();
+  void report_new_damage();
   void receive_permit(ServerId leader_id, const proto::RaftReplacementPermit& permit);
   void check_retired_files();
   void permit_replacement(const Leadership& leadership);
@@ -44,6 +45,7 @@ class StoreMaintenance {
   StoreRepairer repairer_;
   RepairSource source_;
   uint64_t tick_count_ = 0;
+  uint64_t damage_report_term_ = 0;        // The term whose leader knows of the present damage.
   uint64_t wide_interval_tick_count_ = 0;  // With a damaged interval of more than one key.
   uint64_t unaided_tick_count_ = 0;  // For which no follower could replace the leader's store.
   bool has_permit_ = false;          // For the store that is now being replaced.

@@ -154,6 +154,81 @@ TEST_F(RaftDamage, StoreWithAnOldRepairIsReplacedOnlyFromOneThatWasNeverCopied) 
   EXPECT_TRUE(group.wait_for_convergence());
 }
 
+TEST_F(RaftDamage, LeaderWithAnOldRepairOverwritesNoReference) {
+  group.isolate_members({1});
+  ASSERT_TRUE(group.commit_batches(100, 1000));
+  const uint64_t batch_number = group.get_batch_number(1);
+  for (const ServerId member_id : {0, 2}) {
+    group.get_store(member_id).get_damage().set_origin(proto::STORE_ORIGIN_OLD_REPAIR);
+  }
+  group.isolate_members({});
+  group.get_world().run_for(30s);
+  EXPECT_EQ(group.get_batch_number(1), batch_number);
+
+  group.crash_member(1);
+  group.replace_disk(1, {});
+  group.start_member(1);
+  EXPECT_TRUE(group.wait_for_convergence());
+}
+
+TEST_F(RaftDamage, LeaderWithAnOldRepairFinishesNoCopyWhileAReferenceIsDown) {
+  group.crash_member(1);
+  group.replace_disk(1, {});
+  ASSERT_TRUE(group.commit_batches(100, 1000));
+  bool has_copy_started = false;
+  group.set_message_filter([&](ServerId, proto::RaftMessage& message) {
+    has_copy_started = has_copy_started || message.has_snapshot_chunk();
+    return !message.has_snapshot_chunk();
+  });
+  group.start_member(1);
+  ASSERT_TRUE(group.get_world().run_until([&] { return has_copy_started; }));
+  group.crash_member(2);
+  group.get_store(0).get_damage().set_origin(proto::STORE_ORIGIN_OLD_REPAIR);
+  group.get_world().run_for(5s);
+  group.set_message_filter({});
+  EXPECT_FALSE(group.commit_batches(100, 1000));
+
+  group.start_member(2);
+  EXPECT_TRUE(group.wait_for_convergence());
+}
+
+TEST_F(RaftDamage, LeaderWithAStalledStoreHandsOverToAnImpairedMember) {
+  for (const ServerId member_id : {1, 2}) {
+    group.get_store(member_id).get_damage().set_origin(proto::STORE_ORIGIN_OLD_REPAIR);
+  }
+  group.get_store(0).get_damage().set_origin(proto::STORE_ORIGIN_UNKNOWN);
+  group.get_process(0).stall_background_work(1h);
+  group.propose_batch(0, 10);
+  group.get_world().run_for(1min);
+  EXPECT_FALSE(group.is_serving(0));
+  EXPECT_TRUE(group.commit_batches(1));
+}
+
+TEST_F(RaftDamage, StoreIsNotReplacedWhileTheMajorityNeedsIt) {
+  const uint64_t replacement_count = get_probe_counter("raft.store_replaced");
+  group.get_store(1).get_damage().require_replacement();
+  group.crash_member(2);
+  group.get_world().run_for(15s);
+  EXPECT_EQ(get_probe_counter("raft.store_replaced"), replacement_count);
+  group.start_member(2);
+  EXPECT_TRUE(wait_for_damaged_count(0));
+}
+
+TEST_F(RaftDamage, LeaderLearnsOfDamageBeforeThePeriodicReport) {
+  const auto is_reported = [&] {
+    const proto::ShardReport report = group.get_replica(0).make_report();
+    return std::ranges::any_of(report.stores(), &proto::StoreHealth::damaged_interval_count);
+  };
+  bool has_reported = false;
+  group.set_message_filter([&](ServerId, proto::RaftMessage& message) {
+    has_reported = has_reported || (message.has_store_health() && message.sender_id() == 1);
+    return !message.has_repair_reply();
+  });
+  ASSERT_TRUE(group.get_world().run_until([&] { return has_reported; }));
+  group.get_store(1).get_damage().add_interval({keys[0], keys[2]});
+  EXPECT_TRUE(group.get_world().run_until(is_reported, 250ms));
+}
+
 TEST_F(RaftDamage, StoreWithAnOldRepairSuppliesKeysOnlyIfNoOtherCan) {
   group.get_store(2).get_damage().set_origin(proto::STORE_ORIGIN_OLD_REPAIR);
   group.get_store(0).get_damage().set_origin(proto::STORE_ORIGIN_UNKNOWN);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <chrono>
 #include <memory>
+#include <set>
 #include <utility>
 
 #include "base/probe.h"
@@ -101,7 +102,6 @@ void BackgroundQueue::schedule_fill_review() {
 void BackgroundQueue::review_fills() {
   std::vector<uint64_t> cancelled_sequences;
   std::map<pid_t, std::vector<uint64_t>> sequences_by_thread;
-  const auto threads = std::make_shared<std::map<pid_t, FillingThread>>();
   auto fill = held_fills_.begin();
   for (size_t count = held_fills_.size(); count > get_fill_limit(); --count, ++fill) {
     const Request& request = *fill->second.request;
@@ -109,17 +109,47 @@ void BackgroundQueue::review_fills() {
       cancelled_sequences.push_back(fill->first);
     } else if (request.thread_id != 0) {
       sequences_by_thread[request.thread_id].push_back(fill->first);
-      threads->try_emplace(request.thread_id);
     }
   }
   // All fills of those threads, because a thread that sleeps on a later one requests its page next.
   for (; fill != held_fills_.end(); ++fill) {
-    if (const pid_t thread_id = fill->second.request->thread_id; threads->contains(thread_id)) {
+    if (const pid_t thread_id = fill->second.request->thread_id;
+        sequences_by_thread.contains(thread_id)) {
       sequences_by_thread.at(thread_id).push_back(fill->first);
     }
   }
   for (const uint64_t sequence : cancelled_sequences) {
     cancel_read_ahead(sequence);
+  }
+  inspect_fills(std::move(sequences_by_thread), [this] {
+    is_reviewing_fills_ = false;
+    schedule_fill_review();
+  });
+}
+
+void BackgroundQueue::cancel_idle_fills(uint64_t file_handle, pid_t closer_id, Task on_done) {
+  std::map<pid_t, std::vector<uint64_t>> sequences_by_thread;
+  std::set<pid_t> thread_ids;
+  for (const auto& [sequence, fill] : held_fills_) {
+    sequences_by_thread[fill.request->thread_id].push_back(sequence);
+    if (fill.request->file_handle == file_handle && fill.request->thread_id != 0) {
+      thread_ids.insert(fill.request->thread_id);
+    }
+  }
+  std::erase_if(sequences_by_thread,
+                [&](const auto& element) { return !thread_ids.contains(element.first); });
+  // Its inspection would block if it closes the file in execve.
+  if (const auto closer = sequences_by_thread.extract(closer_id)) {
+    classify_fills(closer.mapped(), {.is_idle = true});
+  }
+  inspect_fills(std::move(sequences_by_thread), std::move(on_done));
+}
+
+void BackgroundQueue::inspect_fills(std::map<pid_t, std::vector<uint64_t>> sequences_by_thread,
+                                    Task on_done) {
+  const auto threads = std::make_shared<std::map<pid_t, FillingThread>>();
+  for (const auto& [thread_id, sequences] : sequences_by_thread) {
+    threads->try_emplace(thread_id);
   }
   kernel_.run_inspection(
       [threads] {
@@ -127,12 +157,12 @@ void BackgroundQueue::review_fills() {
           thread = inspect_thread(thread_id);
         }
       },
-      [this, threads, sequences_by_thread = std::move(sequences_by_thread)] {
+      [this, threads, sequences_by_thread = std::move(sequences_by_thread),
+       on_done = std::move(on_done)] {
         for (const auto& [thread_id, sequences] : sequences_by_thread) {
           classify_fills(sequences, threads->at(thread_id));
         }
-        is_reviewing_fills_ = false;
-        schedule_fill_review();
+        on_done();
       });
 }
 

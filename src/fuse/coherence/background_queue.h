@@ -29,6 +29,9 @@ class BackgroundQueue : CoherenceContext {
   // Like Kernel::invalidate_pages, followed by run_after_queued_requests.
   void invalidate_dirty_pages(InodeId file_id, std::vector<ByteRange> ranges,
                               std::vector<pid_t> thread_ids, Task on_done);
+  // Cancels the held fills of the handle that prove to be read-aheads, even those of one page.
+  // `closer_id` is a thread that waits for a FLUSH.
+  void cancel_idle_fills(uint64_t file_handle, pid_t closer_id, Task on_done);
 
  private:
   struct QueueWait {
@@ -54,6 +57,7 @@ class BackgroundQueue : CoherenceContext {
   [[nodiscard]] uint64_t get_fill_limit() const { return options_.max_background_count / 4; }
   void schedule_fill_review();
   void review_fills();
+  void inspect_fills(std::map<pid_t, std::vector<uint64_t>> sequences_by_thread, Task on_done);
   [[nodiscard]] static FillingThread inspect_thread(pid_t thread_id);
   void classify_fills(const std::vector<uint64_t>& sequences, const FillingThread& thread);
   void cancel_read_ahead(uint64_t sequence);

@@ -118,32 +118,47 @@ void handle_symlink(fuse_req_t handle, const char* target, fuse_ino_t parent_id,
   create_entry(handle, {parent_id, name}, S_IFLNK | ACCESSPERMS, 0, target);
 }
 
-// A new link can loosen access to the file, so its mapped pages are written back first.
 // Another mount may have replaced the name since, so it gets no timeout.
+void reply_with_uncached_entry(FuseRequest& request, const EntryName& entry,
+                               const client::InodeView& child) {
+  EntryReply reply = get_adapter(request.handle)
+                         .get_coherence()
+                         .get_names()
+                         .make_entry(request, entry.parent_id, entry.name, child);
+  reply.entry_timeout = Duration::zero();
+  const fuse_entry_param parameters = prepare_entry_reply(request, reply);
+  fuse_reply_entry(request.handle, &parameters);
+}
+
 Result<void> reply_to_earlier_link(InodeId inode_id, const EntryName& entry, FuseRequest& request,
                                    client::Operation& operation) {
   Coherence& coherence = get_adapter(request.handle).get_coherence();
   RETURN_IF_ERROR(coherence.get_attributes().confirm_size(request, operation, inode_id));
   ASSIGN_OR_RETURN(const client::InodeView child, operation.get_access_attributes(inode_id));
-  EntryReply reply = coherence.get_names().make_entry(request, entry.parent_id, entry.name, child);
-  reply.entry_timeout = Duration::zero();
-  const fuse_entry_param parameters = prepare_entry_reply(request, reply);
-  fuse_reply_entry(request.handle, &parameters);
+  reply_with_uncached_entry(request, entry, child);
   return {};
 }
 
 // The link is applied, so after EINTR the kernel would keep the absent name and the old attributes.
-void invalidate_link_after_signal(FuseRequest& request, InodeId inode_id, const EntryName& entry) {
-  request.reply_to_signal = [=, &adapter = get_adapter(request.handle), handle = request.handle] {
+// An invalidation of the name needs the caller's lock of the parent, so it is only the last resort.
+void reply_to_killed_link(InodeId inode_id, const EntryName& entry, FuseRequest& request) {
+  FuseAdapter& adapter = get_adapter(request.handle);
+  adapter.get_client().run_operation([&](client::Operation& operation) {
+    if (const std::optional<client::InodeView> child = operation.peek_attributes(inode_id);
+        child && !adapter.get_coherence().get_attributes().would_resize(*child)) {
+      reply_with_uncached_entry(request, entry, *child);
+      return;
+    }
     std::vector ranges{make_attribute_range(inode_id), make_attribute_range(entry.parent_id),
                        make_key_range(entry.parent_id, get_entry_position(entry.name))};
     std::ranges::sort(ranges, {}, &KeyRange::begin);
     adapter.get_runtime().post_task(
         [&adapter, ranges] { adapter.get_coherence().invalidate_ranges(ranges, [] {}); });
-    fuse_reply_err(handle, EINTR);
-  };
+    fuse_reply_err(request.handle, EINTR);
+  });
 }
 
+// A new link can loosen access to the file, so its mapped pages are written back first.
 void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, const char* name) {
   const FuseRequestPointer link_request = get_adapter(handle).make_mutation_request(
       handle,
@@ -157,7 +172,7 @@ void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, c
         RETURN_IF_ERROR(coherence.get_attributes().confirm_size(request, operation, inode_id));
         ASSIGN_OR_RETURN(const client::InodeView child,
                          operation.link_object(inode_id, entry.parent_id, entry.name));
-        invalidate_link_after_signal(request, inode_id, entry);
+        request.reply_to_signal = [=, &request] { reply_to_killed_link(inode_id, entry, request); };
         RETURN_IF_ERROR(
             save_descriptor_link(request, std::bind_front(reply_to_earlier_link, inode_id, entry)));
         return reply_with_entry(request, entry, child);

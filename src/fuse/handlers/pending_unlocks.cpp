@@ -47,7 +47,9 @@ void resume_beside_blocked_reader(FuseAdapter& adapter, const FuseRequestPointer
       if (*is_blocked) {
         adapter.get_runner().run_request(flush);
       } else {
-        resume_beside_blocked_reader(adapter, flush, inode_id, file_handle);
+        adapter.get_coherence().get_requests().get_background_queue().cancel_idle_fills(
+            file_handle, flush->handle == nullptr ? 0 : flush->thread_id,
+            [=, &adapter] { resume_beside_blocked_reader(adapter, flush, inode_id, file_handle); });
       }
     });
   });

@@ -15,6 +15,7 @@ namespace {
 
 // The kernel reports only the first signal of a request, so later ones are found by polling.
 constexpr Duration kSignalPollInterval = std::chrono::milliseconds(100);
+constexpr Duration kFillCheckInterval = std::chrono::seconds(1);
 
 // sendfile uses the size of an open file without a request. So after the start of a session, such a
 // request waits until the kernel has those sizes. Their updates can wait for a change.
@@ -61,6 +62,9 @@ void RequestRunner::hold_request(const FuseRequestPointer& request) {
   request->data_copy = request->data;
   request->data = request->data_copy;
   fuse_req_interrupt_func(request->handle, handle_interrupt, this);
+  if (request->kind == RequestKind::kPageFill) {
+    schedule_fill_check();
+  }
   if (may_lose_interrupts_ && !signal_check_timer_.is_pending()) {
     signal_check_timer_.start_once(kSignalPollInterval, [this] { detect_lost_interrupts(); });
   }
@@ -175,6 +179,32 @@ void RequestRunner::detect_lost_interrupts() {
     }
   }
   cancel_terminated_requests();
+}
+
+void RequestRunner::schedule_fill_check() {
+  if (!fill_check_timer_.is_pending()) {
+    fill_check_timer_.start_once(kFillCheckInterval, [this] { cancel_terminated_fills(); });
+  }
+}
+
+// A signal that dumps core does not wake a thread that sleeps on a page of its read-ahead, and the
+// kernel sends no INTERRUPT for that request. After its failure, the thread requests the page
+// itself.
+void RequestRunner::cancel_terminated_fills() {
+  std::map<pid_t, std::vector<FuseRequestPointer>> fills_by_thread;
+  for (const auto& [sequence, request] : held_requests_) {
+    if (request->kind == RequestKind::kPageFill) {
+      fills_by_thread[request->thread_id].push_back(request);
+      schedule_fill_check();
+    }
+  }
+  for (const auto& [thread_id, fills] : fills_by_thread) {
+    if (read_thread_status(thread_id).value_or(ThreadStatus{}).has_fatal_signal) {
+      for (const FuseRequestPointer& fill : fills) {
+        fail_request(fill, std::errc::interrupted);
+      }
+    }
+  }
 }
 
 // As on a local file system, only a wait for a lock reports EINTR to a process that survives. A

@@ -66,7 +66,8 @@ class RequestRunner {
       : client_(client),
         coherence_(coherence),
         interrupt_timer_(runtime),
-        signal_check_timer_(runtime) {}
+        signal_check_timer_(runtime),
+        fill_check_timer_(runtime) {}
 
   // Over io_uring, the kernel sends no INTERRUPT for a signal that precedes a request's delivery.
   void expect_lost_interrupts() { may_lose_interrupts_ = true; }
@@ -93,12 +94,15 @@ class RequestRunner {
   void finish_request(const FuseRequestPointer& request, std::errc code = {});
   void detect_lost_interrupts();
   void cancel_terminated_requests();
+  void schedule_fill_check();
+  void cancel_terminated_fills();
 
   client::Client& client_;
   Coherence& coherence_;
   absl::btree_map<uint64_t, FuseRequestPointer> held_requests_;  // By arrival_sequence.
   Timer interrupt_timer_;
   Timer signal_check_timer_;
+  Timer fill_check_timer_;
   bool may_lose_interrupts_ = false;
 };
 

@@ -24,6 +24,14 @@ constexpr Duration kMarkerTimeout = std::chrono::seconds(10);
 constexpr Duration kRetentionDuration = std::chrono::seconds(30);
 constexpr uint64_t kMaxReplyLinkCount = 200'000;
 
+// The reply of a replica whose records cannot be checked.
+proto::Message make_damage_reply(const std::string& damaged_part) {
+  proto::Message message;
+  message.mutable_replica_check_reply()->add_damage(damaged_part);
+  message.mutable_replica_check_reply()->set_has_unreadable_records(true);
+  return message;
+}
+
 }  // namespace
 
 // One check on this replica: its snapshot, its result and the requests that wait for it.
@@ -90,8 +98,12 @@ class CheckedStore::Check {
     }
     for (const auto& [request, requester] : std::exchange(requests_, {})) {
       // An erasure makes the snapshot look damaged.
-      if ((request.includes_records() && !has_records_) ||
-          (erasure_count_ != store_.erasure_count_ && !scan_->report.damage().empty())) {
+      const bool is_erased =
+          erasure_count_ != store_.erasure_count_ && !scan_->report.damage().empty();
+      if (is_erased && store_.damaged_erasure_count_ > erasure_count_) {
+        requester.send_reply(
+            make_damage_reply("its previous store, which it has replaced during this check"));
+      } else if (is_erased || (request.includes_records() && !has_records_)) {
         requester.send_failure(
             {std::errc::timed_out, "the replica has released the check's snapshot"});
       } else {
@@ -178,6 +190,14 @@ void CheckedStore::apply_batch(const proto::WriteBatch& batch) {
   }
 }
 
+void CheckedStore::erase_all() {
+  if (store_.get_damage().has_damage()) {
+    damaged_erasure_count_ = erasure_count_ + 1;
+  }
+  ++erasure_count_;
+  store_.erase_all();
+}
+
 void CheckedStore::start_marked_checks() {
   std::unique_lock lock(mutex_);
   auto snapshots = std::exchange(new_snapshots_, {});
@@ -205,10 +225,7 @@ void CheckedStore::handle_check_request(const proto::ReplicaCheckRequest& reques
   if (authorization) {
     get_check(request.check_id()).add_request(request, requester);
   } else if (authorization.error().code == storage::kDamageErrorCode) {
-    proto::Message message;
-    message.mutable_replica_check_reply()->add_damage("the list of revoked credentials");
-    message.mutable_replica_check_reply()->set_has_unreadable_records(true);
-    requester.send_reply(std::move(message));
+    requester.send_reply(make_damage_reply("the list of revoked credentials"));
   } else {
     requester.send_failure(authorization.error());
   }

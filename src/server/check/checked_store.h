@@ -38,10 +38,7 @@ class CheckedStore final : public storage::KeyValueStore {
   [[nodiscard]] std::shared_ptr<const storage::KeyValueReader> create_snapshot() override {
     return store_.create_snapshot();
   }
-  void erase_all() override {
-    ++erasure_count_;
-    store_.erase_all();
-  }
+  void erase_all() override;
   [[nodiscard]] storage::DamageRegistry& get_damage() override { return store_.get_damage(); }
   void repair_interval(const storage::KeyInterval& interval,
                        const proto::WriteBatch& records) override {
@@ -67,6 +64,8 @@ class CheckedStore final : public storage::KeyValueStore {
   storage::KeyValueStore& store_;
   ShardId shard_id_;
   std::atomic<uint64_t> erasure_count_ = 0;
+  // The value of `erasure_count_` after the last erasure of a damaged store.
+  std::atomic<uint64_t> damaged_erasure_count_ = 0;
   std::map<uint64_t, std::unique_ptr<Check>> checks_;
   std::mutex mutex_;  // Guards `new_snapshots_`, whose keys are check ids.
   std::map<uint64_t, Snapshot> new_snapshots_;

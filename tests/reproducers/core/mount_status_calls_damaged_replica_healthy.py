@@ -36,10 +36,12 @@ def compare_reports():
             flip_bit(cluster, name)
         print(run_with_timeout([EPOCHFS, "fsck", cluster.get_mount_path(0)], 30)[1])
         time.sleep(3)
-        expected_ids = sorted(cluster.get_admin_status()["shards"][0]["healthy_servers"])
+        admin_ids = sorted(cluster.get_admin_status()["shards"][0]["healthy_servers"])
         report = cluster.run_mount_command("status", 0).stdout
         (line,) = re.findall(r"healthy on servers \[(.*)\]", report)
-        return expected_ids, sorted(map(int, re.findall(r"\d+", line)))
+        mount_ids = sorted(map(int, re.findall(r"\d+", line)))
+        expected_ids = [0, 1, 2] if IS_CONTROL else []
+        return (expected_ids, expected_ids), (admin_ids, mount_ids)
 
 
 run_reproducer(compare_reports)
