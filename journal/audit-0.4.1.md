@@ -42,8 +42,8 @@ A documented limit was not run unless its row says "shown".
 | J32 | An asynchronous write at the end fails, or appends, beside another mount's resize. | Bugs 386, 3006, 3220 and 3333. |
 | J33 | A read gives `EIO` beside truncations through io_uring, or beside a killed writer. | Bugs 3055 and 3364. |
 | J34 | A cached write gives `EIO` beside truncations on two mounts. | Probably bug 3364, in the kernel model. Not shown in 250,000 real calls. |
-| J35 | A call just after a killed `link` misses that link. | NOT TRIED. |
-| J36 | An open file description lock outlives its `close` beside a slow read-ahead. | NOT TRIED. |
+| J35 | A call just after a killed `link` misses that link. | Bug 3531. |
+| J36 | An open file description lock outlives its `close` beside a slow read-ahead. | Bug 3532. |
 | J37 | Concurrent imports split hard links. | Bug 3048. |
 | J38 | Overlayfs gives `ESTALE` after a remote `chgrp`. A file that another mount makes executable runs while it is open for writing. | Without a race: tried, not shown (see bug 885). With one, 2 of 1,000 listings failed. That and the execution are documented limits (processes.md). |
 | J39 | Periodic signals starve a free lock on a slow link. | Tried, not shown at round trips of 600 and 700 ms. |
@@ -59,7 +59,7 @@ A documented limit was not run unless its row says "shown".
 | J49 | After a lost lock, a scan of many descriptors on the event loop expires the next session. | NOT TRIED. |
 | J50 | A thread that stays in calls with long paths delays a recall. | Tried, not shown: beside a loop of `access` with a path of 3,900 bytes, six writes returned, the last five within 0.4 s. |
 | J51 | An overwrite starves if the round trip exceeds a quarter of the lease. | Bug 353 names this limit. At a round trip of 1.2 s, a write of 1 MB took 11 s alone. Beside appends it took 51 s, and over 60 s with a lease of 4 s. One of 100 bytes did not starve at 0.4 s and a lease of 1.5 s. The stalls of bugs 567 and 585: NOT TRIED. |
-| J52 | A hung disk under the state directory blocks the daemon's start and exit. | NOT TRIED. |
+| J52 | A hung disk under the state directory blocks the daemon's start and exit. | Bug 3533. |
 | J53 | A new cluster that loses a server early admits no mount. | Bug 3077. |
 | J54 | Four single stalls were never explained: a replica move, an operation, a benchmark and a script. | NOT TRIED. |
 | J55 | A daemon that is the last process of its mount namespace waits for DESTROY. | NOT TRIED, because it can leave processes that cannot be killed. |
