@@ -103,6 +103,10 @@ The third tester's recorders are among the [unmerged changes](unmerged-changes.m
 - By the source of Linux 6.1 and 6.12, reading `wchan` takes `exec_update_lock`, and `is_waiting_for_inode_lock` does that under the handlers' lock.
 - Two concurrent `mount` commands beside a container may stack two mounts, and nothing restarts a killed `unmount-hook`.
 - `getcwd` returns a temporary name within seconds while two mounts rename and exchange directories (compare bug 3403).
+- A refused write that is killed before its REMOVEXATTR leaves `refusal_code` set, so a later truncation with that thread id gets `EINTR`. One seed of an experimental build showed it.
+- By the code, a stalled leader can hand over to a store that 0.4.0 has repaired, while a reference lags only briefly.
+- By the code, the old and the new daemon of one mount point can overwrite each other's `revocations`.
+- The limits 69, 81, 314, 356, 368, 500 and 651 have no expected failure, and neither have the open bugs 3469 and 3471.
 - By the code, `StoredChangeSet::load_data` aborts the daemon on a read error of the state directory, and can block its event loop on a hung disk.
 
 ## Testers of the later fixes
@@ -125,8 +129,10 @@ bug 3453 and by a remainder of the checker's bug 3361. Seed 3442517, from an ear
 | 061c2cc6 | No pass. The stage `sync` waited for two dead mounts of another program (limit 117), and a test hung until its partition was healed by hand (the cost of bug 3004). The script of bug 3327 passed unexpectedly. |
 | 003011f8 | 2 failures among 6,345 tests, in 1,440 s with partly finished builds: the script of bug 593, which the fix of 3036 had reopened, and seed 1802 of the kernel model, for which the fix of 3313 was undone. |
 | b302bd6f | Only some stages. `build`, `unit` and the linters passed. `reproducers` failed in one script, which is now bug 3336. `cluster` failed in one test, whose expected failure for bug 500 had been removed too early. |
-| 395c1682 | 1 failure in 1,687 s from a cold start: the script of bug 3007 lost a record (bug 3500). |
+| 395c1682 | 1 failure in 1,687 s from a cold start: the script of bug 3007 lost a record (bug 3500 or 3507). |
 | 93734751 | 1 failure among 6,512 tests, in 1,647 s: ThreadSanitizer reported the first use of the default logger by two threads of a test. Each test program now creates it first. |
+| e7cdb694 | Passed: 6,509 tests and 72 expected failures, in 1,401 s with partly finished builds. |
+| e7cdb694 with `review-fixes` | 1 failure, in 1,494 s: the script of bug 3007 lost a record with `--32-bit` (bug 3507). |
 
 The branch `release-0.4.0` (8d7ccda3) is not in this history, so its bugs 2400 and 2401 could not be compared with this code.
 

@@ -159,3 +159,72 @@ The reviewer also read the changes of `src/` since 395c1682, and found no break 
 - An edge deletes a retired log that could still be restored, if the replacement is damaged too.
 - The link `retired-log` outlives a rollback to 0.4.0, so a later start can replace a replica's current log.
 - A new `IDENTITY` or `FORMAT` ends the status of a store as a reference.
+
+## Fourth review
+
+A fourth independent reviewer (a model) read the changes from b87f2d1a to e7cdb694. It also ran nothing.
+
+### Objections of the third review
+
+| Objection | State |
+|---|---|
+| `test_write_of_the_device_saves_dirty_pages` | Settled by b796b92d. Only the last `close` may fail. |
+| `mount_status_calls_damaged_replica_healthy.py` | Settled by 27ed7c91. Both reports must list no healthy server. |
+| `cut_reader_delays_writer.py`, `hard_link_in_cut_office_blocks_writer.py --descriptor` | Settled by ed6016d6. Both are `open`. |
+
+### Weaker than before
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| 6d7f115a | `unreadable_store_metadata_stops_server.py`, `copy_from_damaged_leader_erases_intact_copies.py` | The timeouts are 50 s instead of 20 s, 60 s instead of 20 s, and 40 s instead of 10 s. | A change of limits, which the third review had found too short for a slow machine. Justified: the bugs were a stopped server and lost data, and those checks are unchanged. |
+| 3c28765f | `harness.py`, `support/cluster.py` | In a guest, `min_ratio` is also raised for the reproducers, for mounts without a block device and after each `up`. | A change of workload. Justified for tests that pause the daemon during a store. But these clusters no longer meet the throttling that users of those kernels get on a new mount. |
+| 30a932bc | `lost_lock_holder_reads_cached_pages.py` | It is a `race` instead of `open`. | Justified: the fix leaves only a race, and the new variant `--later` must pass. |
+| 2cda91fd | `test_daemon_process.py` | The process `sync-relay` need not exit with the daemon. | Justified: it must stay until the unmount. These tests do not check that it exits then. |
+
+### As strict or stricter
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| 6d7f115a | `StoreDamager::check_repairs` | It skips a removed replica only while a destination of its shard is down. | Stricter. The audit waits for more repairs within the same timeout. |
+| 30a932bc | `AnAppendWhoseSizeIsUnreadableLeavesNoFalseEndOfFile` | The size must exceed 1 GiB instead of 2 bytes. | Stricter. Writable files have two new tests, of which one is the expected failure of bug 3482. |
+| 3d9575b1 | `SharesOnlyRevocationsWithLaterMountsOfItsMountPoint` | It also checks the shared file, and `EBUSY` beside a starting mount. | Stricter. |
+| e274a18b | `test_umount_of_a_committed_mount_waits_for_no_statfs` | It waits for the daemon's exit. | Stricter. |
+| 2cda91fd | `support/io_uring.py` and three scripts | They take the position of the completion tail from the kernel. | Equal. |
+| Several | `test_each_chown_reaches_the_other_kernel`, `integrity_test.cpp`, `first_store_saves_misplaced_append.py` | Each has one more case. The script's mapping now has `MADV_RANDOM` in all variants. | Stricter, except that the old variants no longer fault with read-ahead. |
+| Several | `cmake/targets.cmake`, `run_on_kernel.sh`, `RecordingKernel` | They create the logger before any thread, print hung tasks and record a range. | Equal. No report of a sanitizer is suppressed. |
+
+### New tests that can pass without their case
+
+| Test | Gap |
+|---|---|
+| `status_of_revoked_mount_blames_servers.py` | It only forbids two phrases. It passes if `status` prints nothing, or never names the revocation. |
+| `RetiredLogDoesNotReplaceACompleteOne` | Its `is_log_complete` always returns true, so it does not test the server's condition. |
+| `fsck_misses_damage_of_replaced_store.py` | It does not check that the store was replaced during the `fsck`. |
+| `stores_to_unread_pages_during_punch_lost.py` | It ignores each punch of 2 s or more, and does not require that any load has shown the hole. |
+| `ancestor_outage_makes_append_exceed_size_limit.py` | It accepts any append that takes over 3 s. |
+| The scripts of bugs 3504 and 3505 | Each is a `race` although it needs none, so CI would not notice a fix. |
+
+### Results that depend on timing
+
+No new `open` script needs a race to show its bug. `cut_reader_delays_writer.py` misses it only if the mount becomes idle between its read and the cut, which takes a stall of
+a quarter of the lease. These `fixed` scripts can fail on a slow machine:
+
+| Script | Limit |
+|---|---|
+| `crash_after_remount_is_not_reported.py` | It reads the status once, 8 s after the mount, and a lease of 4 s must have expired by then. |
+| `mount_status_calls_damaged_replica_healthy.py` | It reads each report once, 3 s after the `fsck`. |
+| `status_follows_missed_server.py` | It reads the status once, just after the start of the servers. |
+| `ancestor_outage_makes_append_exceed_size_limit.py` | 16 s for an append, with a lease of 4 s. |
+| `stores_to_unread_pages_during_punch_lost.py` | It runs a random race for 10 s, and bug 9 is only partly fixed. A failure is a lost store even if it does not repeat. |
+
+### Source
+
+The reviewer also read the changes of `src/`, and found no break of the rolling upgrade. It suspects these defects, and has reproduced none:
+
+- A replacement log with only a hard state counts as complete, so a second start can abandon a retired log that is readable again.
+- A leader with a stalled disk can hand over to a store that 0.4.0 has repaired, while a reference lags only briefly.
+- A write-back can be merged into a deferred one of an earlier append, which may already be applied.
+- Two daemons of one mount point can overwrite each other's stored revocations.
+- A `umount` from outside the daemon's PID namespace can stop waiting for its save beside an unrelated `umount -l`.
+
+Its proposals for four scripts are the [unmerged change](unmerged-changes.md) `review-fixes`.

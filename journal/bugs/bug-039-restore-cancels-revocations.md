@@ -1,6 +1,6 @@
 # Bug 39: a restore cancelled later revocations
 
-Status: fixed.
+Status: fixed, except for the limit in the [known issues](../../docs/known-issues.md).
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # Bug 84: `link` gives `EPERM` for a cleared set-id bit
 
-Status: fixed.
+Status: fixed, except for the limit in the [known issues](../../docs/known-issues.md).
 
 Found by an independent tester (a model).
 

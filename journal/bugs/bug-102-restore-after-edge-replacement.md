@@ -1,6 +1,6 @@
 # Bug 102: the restore hangs if an edge was replaced after the backup
 
-Status: fixed.
+Status: fixed, except for the limit in the [known issues](../../docs/known-issues.md).
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # Bug 1090: a waiting truncation keeps stale mapped pages after the expiry
 
-Status: fixed.
+Status: fixed, except for the limit in the [known issues](../../docs/known-issues.md).
 
 Found by trying other waiting calls in the script of [bug 880](bug-880-waiting-rename-keeps-stale-mapping.md).
 

@@ -1,6 +1,6 @@
 # Bug 1203: `remount` of a mount without an fstab entry ignores its options
 
-Status: fixed.
+Status: fixed, except for the limit in the [known issues](../../docs/known-issues.md).
 
 ## Cause
 

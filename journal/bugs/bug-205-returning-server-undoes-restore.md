@@ -1,6 +1,6 @@
 # Bug 205: a server that returns after a restore erases later saves
 
-Status: fixed.
+Status: fixed, except for the limit in the [known issues](../../docs/known-issues.md).
 
 Found by an independent tester (a model).
 

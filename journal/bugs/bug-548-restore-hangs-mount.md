@@ -1,6 +1,6 @@
 # Bug 548: a mount hangs after the restore of replaced servers
 
-Status: fixed.
+Status: fixed, except for the limit in the [known issues](../../docs/known-issues.md).
 
 Found by an independent tester (a model).
 

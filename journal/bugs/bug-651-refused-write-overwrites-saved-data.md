@@ -1,6 +1,6 @@
 # Bug 651: a write that fails with ENOSPC overwrites saved data
 
-Status: fixed.
+Status: fixed, except for the limit in the [known issues](../../docs/known-issues.md).
 
 Found by an independent tester (a model).
 

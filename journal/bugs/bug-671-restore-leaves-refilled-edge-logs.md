@@ -1,6 +1,6 @@
 # Bug 671: after a restore, the edges keep epochs that `admin discard` cannot free
 
-Status: fixed.
+Status: fixed, except for the limit in the [known issues](../../docs/known-issues.md).
 
 Found by an independent tester (a model).
 
