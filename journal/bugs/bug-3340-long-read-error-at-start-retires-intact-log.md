@@ -35,3 +35,7 @@ Retiring only after several starts was rejected: that is a longer timeout, and k
 ## Cost
 
 One more restart. An edge reads an unreadable log every 256 s until `damaged/` is deleted.
+
+## Review
+
+By the code, a replacement log that had only hard states counted as complete after a second crash, so the retired log was abandoned. A complete log now needs an entry. No test covers that schedule.

@@ -104,7 +104,8 @@ Result<server::ServerPlatform::Storage> DiskServerPlatform::open_storage(
       .is_log_complete =
           [](storage::AppendLog& records) {
             const raft::RaftLog log(records, /*cache_limit_bytes=*/0);
-            return log.is_base_known() && log.get_hard_state().is_complete();
+            return log.get_last_index() != 0 && log.is_base_known() &&
+                   log.get_hard_state().is_complete();
           }};
   ASSIGN_OR_RETURN(std::unique_ptr<storage::StorageDirectory> directory,
                    storage::open_storage_directory(get_runtime(options.shard_id), storage_options));

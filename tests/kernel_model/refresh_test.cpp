@@ -223,7 +223,6 @@ TEST_F(EventOrder, AFillAfterATruncationWaitsForTheNewSizeWhileAnEarlierRefreshH
   EXPECT_EQ(writer_.run_attempt(read_page), "");
 }
 
-// linkat of a descriptor uses the kernel's mode without a request.
 // The append may have locked its last page, so its own job omits that. But the page may be dirty.
 TEST_F(EventOrder, AnEarlierDropWaitsForTheLastPageOfAStalledAppend) {
   coherence_.get_writes().open_file(kWriterThreadId, file_id_, O_RDWR);
@@ -246,6 +245,7 @@ TEST_F(EventOrder, AnEarlierDropWaitsForTheLastPageOfAStalledAppend) {
   EXPECT_EQ(dropped_range.end, 8 * kKiB);
 }
 
+// linkat of a descriptor uses the kernel's mode without a request.
 TEST_F(EventOrder, ADirectWriteRepeatsAnIgnoredRefreshOfItsClearedSetIdBit) {
   ASSERT_OK(writer_.set_attributes("/d/file", {.mode = S_ISUID | 0777U, .size_bytes = 4}));
   const KernelAttributes old_attributes = [&] {

@@ -12,7 +12,13 @@ import time
 from support.cluster import detach_mount, start_cluster
 from support.files import write_file
 from support.fstab import install_mount_helpers, mount_from_fstab
-from support.processes import get_status, is_process_running, require_within, run_command
+from support.processes import (
+    get_status,
+    is_process_running,
+    require_within,
+    run_command,
+    wait_until,
+)
 from support.runner import IS_CONTROL, run_reproducer
 
 
@@ -34,10 +40,9 @@ def run_case():
         cluster.kill_node("mount-background")
         detach_mount(mount_path)
         mount_from_fstab(cluster, mount_path)
-        time.sleep(8)
-        previous_session = get_status(mount_path)["previous_session"]
+        previous_session = wait_until(lambda: get_status(mount_path)["previous_session"])
         print(f"{previous_session=}")
-        return True, previous_session is not None
+        return True, bool(previous_session)
 
 
 run_reproducer(run_case)

@@ -10,10 +10,16 @@ names no server that this cluster lacks.
 import shutil
 
 from support.cluster import start_cluster
-from support.processes import run_command
+from support.processes import run_command, wait_until
 from support.runner import IS_CONTROL, run_reproducer
 
 SERVERS = ["server-0", "server-1", "server-2"]
+
+
+def list_awaited_ids(cluster):
+    result = cluster.run_admin("status", check=False)
+    print(result.stdout, result.stderr)
+    return [index for index in range(4) if f"wait for server {index}" in result.stdout]
 
 
 def check_status():
@@ -37,10 +43,7 @@ def check_status():
         cluster.restore_servers(*SERVERS[1:])
         for name in SERVERS:
             cluster.start_node(name)
-        result = cluster.run_admin("status", check=False)
-        print(result.stdout, result.stderr)
-        awaited_ids = [index for index in range(4) if f"wait for server {index}" in result.stdout]
-        return [0], awaited_ids
+        return [0], wait_until(lambda: list_awaited_ids(cluster))
 
 
 run_reproducer(check_status)

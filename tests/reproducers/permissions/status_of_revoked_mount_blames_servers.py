@@ -23,7 +23,8 @@ def run_case():
             wait_until(lambda: "revoked" in read_status(mount_path))
         text = read_status(mount_path)
         print(text)
-        return [], [phrase for phrase in ("answer", "calls wait") if phrase in text]
+        phrases = [phrase for phrase in ("revoked", "answer", "calls wait") if phrase in text]
+        return [] if IS_CONTROL else ["revoked"], phrases
 
 
 run_reproducer(run_case)
