@@ -37,3 +37,6 @@ fault limits, but a silent edge would then cost saves that waiting recovers.
 ## Test of what remains
 
 The same script with `--without-plan` is an expected failure. It stands for all copies without a plan, also those of bugs 39, 205, 548 and 671.
+
+At first the old daemons still ran while the copy started. One that reached the emptied edges before the server refused it created logs there, which ended
+its session's recovery. The script then passed, in 11 of 24 runs under load, and its strict expected failure failed CI. It now kills the daemons first.

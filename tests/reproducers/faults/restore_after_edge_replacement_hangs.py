@@ -4,7 +4,7 @@ blocked.
 Trigger: a backup is taken while a mount has committed all its changes. An edge is replaced, and is
 removed once it is no longer `retiring`. The five steps of "Back up and restore" follow.
 Expected: a new mount reads the file of the backup.
-With --without-plan, the copy starts without `epochfs restore`.
+With --without-plan, the copy starts without `epochfs restore`, after the mounts have ended.
 With --control, no edge is replaced.
 """
 
@@ -64,6 +64,10 @@ def run_case():
         has_plan = "--without-plan" not in sys.argv
         if has_plan:
             cluster.restore_servers("server-0")
+        else:
+            # An old daemon that reaches the emptied edges first creates logs that end its recovery.
+            for name in ("mount-0", "mount-1"):
+                cluster.kill_node(name)
         for name in names:
             cluster.start_node(name)
         for name in ("mount-0", "mount-1"):
