@@ -68,8 +68,11 @@ def test_kernel_forgets_files_that_another_mount_removed(shared_cluster, directo
 
     for index in range(50):
         (directories[0] / str(index)).touch()
-    assert all((directories[1] / str(index)).exists() for index in range(50))
+    # The kernel could reclaim an unused inode before it is counted.
+    descriptors = [os.open(directories[1] / str(index), os.O_PATH) for index in range(50)]
     inode_count = get_inode_count()
+    for descriptor in descriptors:
+        os.close(descriptor)
     for index in range(50):
         (directories[0] / str(index)).unlink()
     wait_until(lambda: get_inode_count() <= inode_count - 50)
