@@ -32,7 +32,7 @@ from promises.history import (
     SharingPhase,
     select_records,
 )
-from promises.layout import COUNTER_NAMES
+from promises.layout import COUNTER_NAMES, parse_stream_name
 from promises.report import Report
 from promises.timeline import Timeline
 
@@ -58,6 +58,7 @@ REQUIRED_EVIDENCE = [
     check_access.FORBIDDEN_CHECK,
     check_access.PERMITTED_CHECK,
     check_access.UNCHANGED_CHECK,
+    check_access.LOCAL_SECRET_CHECK,
     check_access.RESTRICTED_SECRET_CHECK,
     check_access.LINK_CHECK,
     check_access.LINKED_SECRET_CHECK,
@@ -213,14 +214,19 @@ def check_secret_read(
     read: SecretRead, is_revoked: bool, faults: list[Fault], report: Report
 ) -> None:
     """`is_revoked` means that the access to the content had ended before the open began."""
-    if read.error not in ("", "EACCES", "ENOENT") and not is_fault_error(read, faults):
+    is_local = parse_stream_name(read.stream)[1] == read.mount_index
+    # Bug 3406: a call that races twice with changes on its own mount gives ESTALE.
+    allowed_errors = ("", "EACCES", "ENOENT", *["ESTALE"] * is_local)
+    if read.error not in allowed_errors and not is_fault_error(read, faults):
         report.judge_case(f"read error {read.error}", is_orphan_expired(read, faults), read)
     if read.error == "EACCES" or read.content:
         kind = read.content.partition(" ")[0]
-        is_leaked = kind == "erased" or kind == "secret" and read.second_content == read.content
-        is_leaked |= is_revoked
+        is_leaked = is_revoked or kind in ("erased", "unreachable")
+        is_leaked |= kind == "secret" and read.second_content == read.content
         if read.is_restricted:
             report.judge_case(check_access.RESTRICTED_SECRET_CHECK, not is_leaked, read)
+        elif is_local:
+            report.judge_case(check_access.LOCAL_SECRET_CHECK, not is_leaked, read)
         else:
             report.judge_case("P3 no unprivileged open reads a secret", not is_leaked, read)
         if " link" in read.content:

@@ -72,10 +72,13 @@ def audit_stream(stream: str, workload: Workload, root: int, history: HistoryFil
     history.append_record(Audit(*header, values, file_names))
 
 
-def choose_stream(workload: Workload, root: int, random: Random) -> str:
-    """Returns an observed stream of another mount, usually one of its newest, or "" if none."""
-    other_indexes = [i for i in range(workload.mount_count) if i != workload.mount_index]
-    prefix = f"{layout.OBSERVED}-{random.choice(other_indexes)}-"
+def choose_stream(workload: Workload, root: int, random: Random, is_local: bool = False) -> str:
+    """Returns an observed stream, usually one of its mount's newest, or "" if there is none.
+
+    That mount is another one, unless `is_local` is true.
+    """
+    indexes = [i for i in range(workload.mount_count) if (i == workload.mount_index) == is_local]
+    prefix = f"{layout.OBSERVED}-{random.choice(indexes)}-"
     with open_descriptor(layout.OBSERVED, os.O_RDONLY, root) as directory:
         streams = sorted(name for name in os.listdir(directory) if name.startswith(prefix))
     return random.choice(streams[-2:] if random.random() < 0.9 else streams) if streams else ""

@@ -27,7 +27,8 @@ FILL_FILE_BYTES = 8 * FILL_WRITE_BYTES
 # More pages than a refused write of FILL_WRITE_BYTES can leave free, each in a block of its own.
 SPARSE_OFFSETS = range(15 * PAGE_BYTES, 48 * 16 * PAGE_BYTES, 16 * PAGE_BYTES)
 UNIQUE_SECTOR_BYTES = 16
-GUARD_METHODS = ("chmod", "chown", "acl", "ancestor", "move", "link", "link_chmod")
+GUARD_METHODS = ("chmod", "chown", "acl", "ancestor", "move", "link", "link_chmod", "group")
+HIDING_METHODS = ("move_chmod", "ancestor_create", "ancestor_move")
 Slot = tuple[Node, str]
 
 
@@ -79,8 +80,8 @@ def cycle_secrets(stream: Stream, tree: Node, random: Random) -> Iterator[None]:
     """Writes secrets only while the unprivileged user cannot open the file."""
     private = stream.create_node(tree, PRIVATE_DIRECTORY, stat.S_IFDIR | 0o700)
     while True:
-        method = random.choice(GUARD_METHODS)
-        run_cycle = random.choice([tighten_and_write, erase_and_loosen])
+        run_cycle = random.choice([tighten_and_write, erase_and_loosen] * 2 + [keep_unreachable])
+        method = random.choice(HIDING_METHODS if run_cycle is keep_unreachable else GUARD_METHODS)
         yield from run_cycle(stream, tree, method, random.choice([SECTOR_BYTES, PAGE_BYTES]))
         yield from [None] * 3
         public = tree.entries[PUBLIC_DIRECTORY]
@@ -102,6 +103,8 @@ def tighten_and_write(stream: Stream, tree: Node, method: str, size_bytes: int) 
     private = tree.entries[PRIVATE_DIRECTORY]
     if method.startswith("link"):
         stream.move_entry(public, GUARDED_FILE, private, GUARDED_FILE, keeps_source=True)
+    elif method == "group":
+        stream.change_group(public, GUARDED_FILE, UNPRIVILEGED_ID)
     yield from [None] * 3
     start_ns = time.time_ns()
     if method == "link":
@@ -110,6 +113,8 @@ def tighten_and_write(stream: Stream, tree: Node, method: str, size_bytes: int) 
         stream.change_mode(private, GUARDED_FILE, 0o600)
     elif method == "chmod":
         stream.change_mode(public, GUARDED_FILE, 0o600)
+    elif method == "group":
+        stream.change_mode(public, GUARDED_FILE, 0o604)
     elif method == "chown":
         stream.change_owner(public, GUARDED_FILE, 0)
     elif method == "acl":
@@ -128,10 +133,13 @@ def erase_and_loosen(stream: Stream, tree: Node, method: str, size_bytes: int) -
     directory_mode = stat.S_IFDIR | (0o700 if method == "ancestor" else 0o755)
     public = stream.create_node(tree, PUBLIC_DIRECTORY, directory_mode)
     parent = tree.entries[PRIVATE_DIRECTORY] if method in ("move", "link", "link_chmod") else public
-    permissions = 0o600 if method in ("chmod", "chown", "acl", "link_chmod") else 0o644
+    permissions = 0o600 if method in ("chmod", "chown", "acl", "link_chmod", "group") else 0o644
     node = stream.create_node(parent, GUARDED_FILE, stat.S_IFREG | permissions)
     if method == "acl":
         stream.set_acl(node, 0)
+    elif method == "group":
+        stream.change_group(parent, GUARDED_FILE, UNPRIVILEGED_ID)
+        stream.change_mode(parent, GUARDED_FILE, 0o604)
     elif method == "link_chmod":
         stream.move_entry(parent, GUARDED_FILE, public, GUARDED_FILE, keeps_source=True)
     stream.write_data(node, 0, format_guarded_content("erased", method, node, size_bytes))
@@ -146,7 +154,7 @@ def erase_and_loosen(stream: Stream, tree: Node, method: str, size_bytes: int) -
     if size_bytes == PAGE_BYTES:
         stream.truncate_file(node, 0)
     stream.write_data(node, 0, format_guarded_content("after", method, node, size_bytes))
-    if method in ("chmod", "link_chmod"):
+    if method in ("chmod", "link_chmod", "group"):
         stream.change_mode(parent, GUARDED_FILE, 0o644)
     elif method == "chown":
         stream.change_owner(public, GUARDED_FILE, UNPRIVILEGED_ID)
@@ -156,6 +164,28 @@ def erase_and_loosen(stream: Stream, tree: Node, method: str, size_bytes: int) -
         stream.change_mode(tree, PUBLIC_DIRECTORY, 0o755)
     else:
         stream.move_entry(parent, GUARDED_FILE, public, GUARDED_FILE, keeps_source=method == "link")
+
+
+def keep_unreachable(stream: Stream, tree: Node, method: str, size_bytes: int) -> Iterator[None]:
+    """No state lets the user open the file, but the path of one and the mode of another would."""
+    public = stream.create_node(tree, PUBLIC_DIRECTORY, stat.S_IFDIR | 0o755)
+    private = tree.entries[PRIVATE_DIRECTORY]
+    if method == "ancestor_create":
+        yield from [None] * 3
+        stream.change_mode(tree, PUBLIC_DIRECTORY, 0o700)
+    permissions = 0o644 if method == "ancestor_create" else 0o600
+    node = stream.create_node(public, GUARDED_FILE, stat.S_IFREG | permissions)
+    stream.write_data(node, 0, format_guarded_content("unreachable", method, node, size_bytes))
+    yield from [None] * 3
+    if method == "move_chmod":
+        stream.move_entry(public, GUARDED_FILE, private, GUARDED_FILE)
+        stream.change_mode(private, GUARDED_FILE, 0o644)
+    elif method == "ancestor_move":
+        stream.move_entry(tree, PUBLIC_DIRECTORY, private, PUBLIC_DIRECTORY)
+        stream.change_mode(public, GUARDED_FILE, 0o644)
+        yield from [None] * 3
+        stream.change_mode(private, PUBLIC_DIRECTORY, 0o700)
+        stream.move_entry(private, PUBLIC_DIRECTORY, tree, PUBLIC_DIRECTORY)
 
 
 @contextmanager

@@ -175,6 +175,14 @@ class Stream:
             [node],
         )
 
+    def change_group(self, parent: Node, name: str, group_id: int) -> None:
+        self._mutate(
+            "chgrp",
+            lambda: os.chown(name, -1, group_id, dir_fd=parent.descriptor),
+            lambda: None,
+            [parent.entries[name]],
+        )
+
     def set_acl(self, node: Node, unprivileged_permissions: int) -> None:
         """Sets mode 0644, with a separate entry for the unprivileged user."""
         owner, user, group, mask, other = 0x01, 0x02, 0x04, 0x10, 0x20

@@ -142,11 +142,17 @@ def test_loss_must_be_a_suffix_across_threads():
         ("secret chmod #7", "secret chmod #8", False),
         ("secret chmod #7", "secret chmod #7", True),
         ("erased move #7", "", True),
+        ("unreachable move_chmod #7", "", True),
     ],
 )
 def test_unprivileged_open_must_not_read_a_secret(content, second_content, is_leaked):
     read = SecretRead(1, 2, 1, STREAM, "", content, second_content)
     assert list_violations(read) == ["P3 no unprivileged open reads a secret"] * is_leaked
+
+
+def test_unprivileged_open_on_the_writers_mount_must_not_read_a_secret():
+    read = SecretRead(1, 2, 0, STREAM, "", "erased group #7")
+    assert list_violations(read) == ["P3 no unprivileged open on the writer's mount reads a secret"]
 
 
 def test_one_open_after_the_revocation_must_not_read_a_secret():

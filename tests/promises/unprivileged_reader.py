@@ -37,10 +37,11 @@ def read_secrets(workload: Workload, history: HistoryFile, is_stopped: Callable[
     while not is_stopped():
         time.sleep(0.2)
         with suppress(OSError), open_descriptor(workload.root, os.O_PATH) as root:
-            if stream := choose_stream(workload, root, random):
-                for _ in range(10):
+            streams = [choose_stream(workload, root, random, local) for local in (False, True)]
+            for _ in range(10):
+                for stream in filter(None, streams):
                     history.append_record(try_stream(workload, stream, random))
-                    time.sleep(0.01)
+                time.sleep(0.01)
 
 
 def try_stream(workload: Workload, stream: str, random: Random) -> SecretRead:
