@@ -1,32 +1,37 @@
 # Bug 3503: a walk behind another process's lookup passes a closed ancestor
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester (a model), in the fixes of bugs 3029 and 3400.
 
 ## Symptom
 
-Root's `stat` waits for a lease, and another user's walk sleeps behind it in `d_alloc_parallel`. The owner closes an ancestor and creates a file beneath it. The user reads that file.
-
-With a move, 0.4.0 showed it in 6 of 6 rounds and 395c1682 in 0 of 9, so a later fix may have reopened that case. 395c1682 has the case with `chmod`.
+Root's `stat` waits for a lease, and another user's walk sleeps behind it in `d_alloc_parallel`, or on the lock of that directory. The owner closes or moves an ancestor and creates a file. The user reads that file.
 
 ## Cause
 
-The second thread sends no request while it waits. Root's reply had an attribute timeout, so that walk continued from the kernel's caches.
+The second thread sends no request while it waits, and then continues from the kernel's caches. Any reply to any process could make those valid.
 
 ## Fix
 
-The reply to a held LOOKUP beneath a changed ancestor has no attribute timeout, whoever sent it. The second walk then sends a GETATTR, which is checked.
+Beneath a directory with a recorded change that may have closed it, no reply gives attributes a timeout. A walk therefore sends a GETATTR, which is checked, before it uses any later state.
+Such a change is a loss of search permission, a move to a path that not all users may search, or a recall whose result the mount has not seen yet. It counts for 10 to 20 s, like the other records.
+
+A local move also invalidates the attributes of the moved directory. Its GETATTR is checked if it comes from a walk through it, because `..` leads to the new parent.
+
+## Failed attempts
+
+- No timeout only in the reply to a held LOOKUP left the secret readable in 2 of 72 rounds. Another call's GETATTR can make the attributes valid before the second thread runs.
+- The present rule, but only if a request had waited since the change, left it readable in 1 of 24 runs of the second script. The request that blocks the walk can arrive after the move.
+
+A scan of all threads could end the period earlier. It was not built, because each recall of a directory would start one.
 
 ## Tests
 
-`tests/reproducers/permissions/walk_behind_other_lookup_passes_closed_ancestor.py`, also with `--chmod`. The secret was read in each round before, and in 2 of 72 rounds after, on an overloaded machine.
+`tests/reproducers/permissions/walk_behind_other_lookup_passes_closed_ancestor.py`, also with `--chmod`.
 
-## What remains
-
-Probably the first caller's own GETATTR makes the attributes valid before the second thread runs. Left to try: no timeout for that inode until every runnable thread has run (`run_after_all_threads`).
-Replies to CREATE, MKDIR and READDIRPLUS, whose directory lock also makes other walks wait, were not examined.
+`tests/reproducers/permissions/walk_behind_directory_lock_passes_closed_ancestor.py` lets the walk sleep behind a lookup or listing and an `rmdir`. Four of its five cases read the secret before the fix.
 
 ## Cost
 
-One more GETATTR after such a lookup by root.
+For 10 to 20 s after such a change, each path component beneath the directory and each `read` of a file there take one GETATTR. More calls are checked, so more can meet [bug 3406](bug-3406-two-local-races-give-estale.md).

@@ -1,5 +1,7 @@
 #include "fuse/coherence/inode_table.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -234,6 +236,25 @@ std::vector<InodeId> InodeTable::list_path_ids(InodeId directory_id) const {
     ids.push_back(alias->second.parent_id);
   }
   return ids;
+}
+
+bool InodeTable::may_have_closed_path(InodeId directory_id) {
+  constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
+  if (recalled_ancestors_.is_empty()) {
+    return false;
+  }
+  const std::vector<InodeId> path_ids = list_path_ids(directory_id);
+  InodeId parent_id = 0;
+  bool is_public = true;
+  for (auto id = path_ids.rbegin(); id != path_ids.rend(); parent_id = *id++) {
+    if (recalled_ancestors_.may_be_closed(*id, parent_id, is_public)) {
+      return true;
+    }
+    const KernelInode* inode = find_inode(*id);
+    is_public &= inode != nullptr && inode->acl_hash == 0 &&
+                 (inode->reported.mode & kSearchBits) == kSearchBits;
+  }
+  return false;
 }
 
 absl::btree_set<InodeId> InodeTable::list_subtree_ids(const absl::btree_set<InodeId>& top_ids) {

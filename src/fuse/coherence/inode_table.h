@@ -141,6 +141,8 @@ class InodeTable {
   [[nodiscard]] std::vector<InodeId> list_parent_ids(InodeId inode_id);
   // Returns the directory and the ancestors of its dentry.
   [[nodiscard]] std::vector<InodeId> list_path_ids(InodeId directory_id) const;
+  // Whether RecalledAncestors::may_be_closed is true for the directory or one of those ancestors.
+  [[nodiscard]] bool may_have_closed_path(InodeId directory_id);
   // Returns the known inodes among `top_ids`, and those that may have a dentry beneath one of them.
   [[nodiscard]] absl::btree_set<InodeId> list_subtree_ids(const absl::btree_set<InodeId>& top_ids);
   // Returns the directory and the known inodes beneath it, children first. Returns none if one of

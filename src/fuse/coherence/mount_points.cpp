@@ -20,6 +20,7 @@
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
 #include "fuse/process/call_registers.h"
+#include "fuse/process/path_calls.h"
 #include "fuse/transport/thread_state.h"
 
 namespace epochfs::fuse {
@@ -48,11 +49,6 @@ bool is_inner_name(const std::vector<std::string>& paths, std::string_view name)
     is_found |= std::ranges::count(names, name) != 0;
   }
   return is_found;
-}
-
-// The VFS calls that function through a pointer, so it is never inlined.
-bool is_revalidation_stack(const std::string& stack) {
-  return stack.find("fuse_dentry_revalidate") != std::string::npos;
 }
 
 }  // namespace

@@ -142,6 +142,8 @@ EntryReply NameCoherence::make_entry(const Request& request, InodeId parent_id,
   EntryReply reply{.child = child};
   bool has_changed = false;
   if (child) {
+    const bool has_closed_ancestor = inodes_.may_have_closed_path(parent_id);
+    inodes_.get_recalled_ancestors().record_entry(child->inode_id, has_closed_ancestor);
     KernelInode& inode = record_lookup(*child);
     // A revalidation sets its timeout without the lock of the directory, so an expiry must wait for
     // the thread. It cannot if the thread may first sleep on a page of the file.
@@ -161,8 +163,8 @@ EntryReply NameCoherence::make_entry(const Request& request, InodeId parent_id,
     if (attributes_.must_withhold_time(request, *child)) {
       reply.kernel_time_ns = inode.reported_time_ns;
     } else {
-      reply.attribute_timeout =
-          attributes_.choose_attribute_timeout(request, *child, lease_timeout);
+      reply.attribute_timeout = attributes_.choose_attribute_timeout(
+          request, *child, has_closed_ancestor ? Duration::zero() : lease_timeout);
     }
   }
   if (request.kind != RequestKind::kListing) {
@@ -224,6 +226,10 @@ void NameCoherence::record_rename(const Request& request, InodeId source_parent_
   for (const InodeId child_id : {source_id, target_id}) {
     attributes_.record_implicit_change(request, child_id);
     record_link_change(child_id);
+    // A walk that would leave a moved directory by ".." then sends a GETATTR, which is checked.
+    if (source_parent_id != target_parent_id && inodes_.may_have_closed_path(child_id)) {
+      replies_.invalidate_attributes(child_id);
+    }
   }
   invalidate_misapplied_inodes(request);
   // The kernel moves the dentry that it had before the request, and so would move a stale one out

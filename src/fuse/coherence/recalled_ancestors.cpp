@@ -2,11 +2,13 @@
 
 #include <absl/hash/hash.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <chrono>
 
 #include "fuse/coherence/inode_table.h"
+#include "model/access_comparison.h"
 #include "model/posix_acl.h"
 
 namespace epochfs::fuse {
@@ -86,6 +88,7 @@ bool RecalledAncestors::FormerState::has_extended_attributes_of(const proto::Acc
 
 void RecalledAncestors::forget_directory(InodeId directory_id) {
   acl_values_.erase(directory_id);
+  closed_entry_ids_.erase(directory_id);
   if (const auto entry = directories_.find(directory_id);
       entry != directories_.end() && entry->second.former_states.empty()) {
     directories_.erase(entry);  // The callers of a file.
@@ -111,6 +114,7 @@ void RecalledAncestors::add_directory(InodeId directory_id, InodeId parent_id,
   Directory& directory = directories_[directory_id];
   directory.checks.clear();
   directory.recall_sequence = sequence;
+  directory.current_parent_id.reset();
   directory.precedes_sweep = false;
   std::erase_if(directory.former_states, [&](const FormerState& other) {
     return other.parent_id == parent_id && other.attributes == attributes &&
@@ -140,6 +144,47 @@ void RecalledAncestors::add_local_change(InodeId inode_id, InodeId parent_id,
                  files_.lower_bound({inode_id, parent_id + 1}));
     add_file(inode_id, parent_id, attributes, hash_acl(access), sequence,
              hash_extended_attributes(access));
+  }
+}
+
+void RecalledAncestors::record_current_access(InodeId directory_id, const proto::Access& access,
+                                              InodeId new_parent_id) {
+  const auto entry = directories_.find(directory_id);
+  if (entry == directories_.end()) {
+    return;
+  }
+  Directory& directory = entry->second;
+  directory.current_parent_id =
+      new_parent_id != 0 || access.parent_ids().empty() ? new_parent_id : access.parent_ids(0);
+  directory.has_lost_search =
+      std::ranges::any_of(directory.former_states, [&](const FormerState& former) {
+        return grants_to_more_users(former.make_access(&access), access, X_OK);
+      });
+}
+
+bool RecalledAncestors::may_be_closed(InodeId directory_id, InodeId parent_id,
+                                      bool is_parent_public) const {
+  const auto entry = directories_.find(directory_id);
+  if (entry == directories_.end() || entry->second.former_states.empty()) {
+    return false;
+  }
+  const Directory& directory = entry->second;
+  if (!directory.current_parent_id || directory.has_lost_search) {
+    return true;
+  }
+  const auto has_other_parent = [=](const FormerState& former) {
+    return former.parent_id != parent_id;
+  };
+  return parent_id != 0 &&
+         (parent_id != directory.current_parent_id ||
+          (!is_parent_public && std::ranges::any_of(directory.former_states, has_other_parent)));
+}
+
+void RecalledAncestors::record_entry(InodeId inode_id, bool has_closed_ancestor) {
+  if (has_closed_ancestor) {
+    closed_entry_ids_.insert(inode_id);
+  } else {
+    closed_entry_ids_.erase(inode_id);
   }
 }
 
@@ -196,6 +241,16 @@ void RecalledAncestors::record_idle_time(TimePoint time) {
   if (time >= idle_time_ + kMaxPreemptionDuration) {
     idle_time_ = time;
     expire_records(directories_);
+    for (auto& entry : directories_) {
+      std::vector<FormerState>& states = entry.second.former_states;
+      std::erase_if(states, [](const FormerState& state) { return state.precedes_sweep; });
+      for (FormerState& state : states) {
+        state.precedes_sweep = true;
+      }
+    }
+    if (directories_.empty()) {
+      closed_entry_ids_.clear();
+    }
     expire_records(files_);
     expire_records(walks_);
   }

@@ -45,6 +45,7 @@ class RecalledAncestors {
     uint32_t file_acl_hash = 0;    // A file has this instead of `acl_value`. See hash_acl.
     // Of all extended attributes, if a change on this mount has ended the state. Otherwise 0.
     uint64_t attribute_hash = 0;
+    bool precedes_sweep = false;
   };
 
   // A call that was restarted. It then trusts no dentry, so its lookups show its whole walk.
@@ -82,6 +83,19 @@ class RecalledAncestors {
   // Reports that this mount is about to change `access`, or to remove the object from `parent_id`.
   void add_local_change(InodeId inode_id, InodeId parent_id, const proto::Access& access,
                         uint64_t sequence);
+  // Reports the leased state of a directory. `new_parent_id` is the target of a local move.
+  void record_current_access(InodeId directory_id, const proto::Access& access,
+                             InodeId new_parent_id = 0);
+  // Whether a recorded change of the directory may have denied its search to a user, or has moved
+  // it. `parent_id` is that of its dentry, or 0. A move does not count if `is_parent_public`, which
+  // says that all users may search the path of `parent_id`.
+  [[nodiscard]] bool may_be_closed(InodeId directory_id, InodeId parent_id,
+                                   bool is_parent_public) const;
+  // Reports an entry reply for the object, and whether one of its ancestors may have been closed.
+  void record_entry(InodeId inode_id, bool has_closed_ancestor);
+  [[nodiscard]] bool has_entry_beneath_closed_ancestor(InodeId inode_id) const {
+    return closed_entry_ids_.contains(inode_id);
+  }
   // Lets the methods below accept a file as their directory. Few files need that memory.
   void track_callers(InodeId inode_id);
   [[nodiscard]] std::vector<FormerState> list_former_states(InodeId directory_id) const;
@@ -122,6 +136,8 @@ class RecalledAncestors {
     absl::flat_hash_map<CallerId, SequenceRecord> checks;
     absl::flat_hash_map<CallerId, uint64_t> wait_sequences;  // See has_waited.
     uint64_t recall_sequence = 0;
+    std::optional<InodeId> current_parent_id;  // Set once the state after the recall is known.
+    bool has_lost_search = false;              // That state admits fewer users than a former one.
     bool precedes_sweep = false;
   };
 
@@ -144,6 +160,7 @@ class RecalledAncestors {
   absl::btree_map<FileState, SequenceRecord> files_;  // With the last recall of each state.
   absl::flat_hash_map<CallerId, Walk> walks_;
   absl::flat_hash_map<InodeId, std::string> acl_values_;
+  absl::flat_hash_set<InodeId> closed_entry_ids_;  // See record_entry.
   TimePoint idle_time_;
   uint64_t check_count_ = 0;
 };

@@ -131,6 +131,36 @@ std::vector<RecalledAncestors::FormerState> list_states_in_lost_parents(
   return states;
 }
 
+Result<bool> may_have_departed(FuseRequest& request, const client::Operation& operation,
+                               InodeId inode_id, const proto::Access& access,
+                               bool includes_orphans) {
+  const bool is_directory = access.type() == proto::FILE_TYPE_DIRECTORY;
+  const bool has_waited = is_directory ? operation.has_waited() : request.is_held;
+  const auto is_affected = [&](const RecalledAncestors::FormerState& former) {
+    // Such a request has the result that it would have had before the local change.
+    const bool is_unaffected = request.kind != RequestKind::kMutation && !has_waited &&
+                               former.has_extended_attributes_of(access);
+    return (!is_unaffected && (includes_orphans || !access.parent_ids().empty())) ||
+           may_have_gained_access(request.caller, former.make_min_access(access), access);
+  };
+  const std::vector<RecalledAncestors::FormerState> states =
+      list_states_in_lost_parents(request, inode_id, access);
+  if (std::ranges::any_of(states, is_affected)) {
+    return true;
+  }
+  // A walk that searches the directory is affected, because ".." leads to its new parent.
+  Coherence& coherence = get_adapter(request.handle).get_coherence();
+  if (states.empty() || !is_directory || access.parent_ids().empty() ||
+      request.caller.may_search_all_directories() ||
+      !coherence.get_inodes().may_have_closed_path(inode_id) ||
+      !get_recalled_ancestors(request).record_request(inode_id, get_caller_id(request),
+                                                      request.arrival_sequence)) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(const SystemCall call, coherence.get_requests().read_system_call(request));
+  return call.kind == SystemCallKind::kPathWalk;
+}
+
 // Needs the leases on the new ancestors, so no call on a descriptor may get here.
 Result<std::optional<ClosedAncestor>> find_departure(const FuseRequest& request,
                                                      client::Operation& operation,
@@ -168,6 +198,7 @@ Result<std::optional<ClosedAncestor>> find_closing_change(const FuseRequest& req
   if (access == nullptr) {
     return ClosedAncestor{ancestor};
   }
+  get_recalled_ancestors(request).record_current_access(ancestor_id, *access);
   const bool has_parent =
       ancestor_id != get_adapter(request.handle).get_coherence().get_root_id() &&
       ancestor_id != kRootInodeId && !access->parent_ids().empty();
@@ -189,7 +220,7 @@ Result<std::optional<ClosedAncestor>> find_closing_change(const FuseRequest& req
       }
     }
   }
-  return closed;
+  return !closed && ancestor.precedes_orphan ? ClosedAncestor{ancestor} : closed;
 }
 
 }  // namespace
@@ -223,7 +254,7 @@ std::vector<PassedAncestor> find_unchecked_ancestors(const FuseRequest& request,
   return ancestors;
 }
 
-Result<std::optional<PassedAncestor>> find_departed_object(const FuseRequest& request,
+Result<std::optional<PassedAncestor>> find_departed_object(FuseRequest& request,
                                                            client::Operation& operation,
                                                            InodeId inode_id,
                                                            bool includes_orphans) {
@@ -241,17 +272,15 @@ Result<std::optional<PassedAncestor>> find_departed_object(const FuseRequest& re
   }
   const proto::Access* access = result.value_or(nullptr);
   const bool is_unreachable = !result && result.error().code == std::errc::permission_denied;
-  const auto may_have_departed = [&](const RecalledAncestors::FormerState& former) {
-    // Such a request has the result that it would have had before the local change.
-    const bool is_unaffected = request.kind != RequestKind::kMutation && !request.is_held &&
-                               former.has_extended_attributes_of(*access);
-    return (!is_unaffected && (includes_orphans || !access->parent_ids().empty())) ||
-           may_have_gained_access(request.caller, former.make_min_access(*access), *access);
-  };
-  if (!is_unreachable && (access == nullptr || std::ranges::none_of(list_states_in_lost_parents(
-                                                                        request, inode_id, *access),
-                                                                    may_have_departed))) {
+  if (access == nullptr && !is_unreachable) {
     return std::nullopt;
+  }
+  if (access != nullptr) {
+    ASSIGN_OR_RETURN(const bool has_departed,
+                     may_have_departed(request, operation, inode_id, *access, includes_orphans));
+    if (!has_departed) {
+      return std::nullopt;
+    }
   }
   recalled.track_callers(inode_id);
   if (!recalled.record_request(inode_id, get_caller_id(request), request.arrival_sequence)) {

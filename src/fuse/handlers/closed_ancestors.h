@@ -16,6 +16,8 @@ struct PassedAncestor {
   bool is_target = false;  // Both ids are instead that of the object; see find_departed_object.
   InodeId former_parent_id = 0;  // Set once it is known to have left that directory.
   bool is_unreachable = false;   // The servers deny that object to the credential.
+  // The object has no name left, and may have had one only while an ancestor was closed.
+  bool precedes_orphan = false;
 };
 
 // One whose change may have ended the caller's right to pass it.
@@ -34,8 +36,7 @@ struct ClosedAncestor : PassedAncestor {
 // and since then it has moved out of the reach of the caller or credential, or admits more. Without
 // `includes_orphans`, only the latter counts for an object without a name.
 [[nodiscard]] Result<std::optional<PassedAncestor>> find_departed_object(
-    const FuseRequest& request, client::Operation& operation, InodeId inode_id,
-    bool includes_orphans);
+    FuseRequest& request, client::Operation& operation, InodeId inode_id, bool includes_orphans);
 // Needs the lease on each of `ancestors`.
 [[nodiscard]] Result<std::vector<ClosedAncestor>> find_closed_ancestors(
     const FuseRequest& request, client::Operation& operation,

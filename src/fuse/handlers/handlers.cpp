@@ -5,6 +5,7 @@
 #include <chrono>
 
 #include "client/attribute_conversion.h"
+#include "fuse/handlers/closed_ancestors.h"
 #include "fuse/handlers/path_rechecks.h"
 #include "fuse/transport/fuse_channel.h"
 #include "model/access_comparison.h"
@@ -107,6 +108,7 @@ Result<void> recheck_access(const FuseRequest& request, client::Operation& opera
     return {};
   }
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+  get_recalled_ancestors(request).record_current_access(inode_id, *access);
   return check_changed_access(request, inode_id, *access, mask);
 }
 

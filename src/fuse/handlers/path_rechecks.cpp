@@ -13,6 +13,7 @@
 #include "fuse/handlers/closed_ancestors.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/process/path_calls.h"
+#include "fuse/transport/thread_state.h"
 #include "model/access_comparison.h"
 #include "model/posix_acl.h"
 
@@ -189,7 +190,7 @@ void record_check(const FuseRequest& request, InodeId ancestor_id) {
       get_adapter(request.handle).get_runner().get_last_held_sequence());
 }
 
-Result<std::vector<PassedAncestor>> find_object_ancestors(const FuseRequest& request,
+Result<std::vector<PassedAncestor>> find_object_ancestors(FuseRequest& request,
                                                           client::Operation& operation,
                                                           InodeId inode_id,
                                                           bool includes_orphans = false) {
@@ -202,6 +203,16 @@ Result<std::vector<PassedAncestor>> find_object_ancestors(const FuseRequest& req
                    : get_coherence(request).get_inodes().list_parent_ids(inode_id));
   std::erase_if(ancestors,
                 [=](const PassedAncestor& passed) { return passed.ancestor_id == inode_id; });
+  if (!ancestors.empty() &&
+      get_recalled_ancestors(request).has_entry_beneath_closed_ancestor(inode_id)) {
+    const Result<const proto::Access*> access = operation.get_access(inode_id);
+    if (!access && access.error().code == client::kWouldBlock) {
+      return tl::unexpected(access.error());
+    }
+    for (PassedAncestor& ancestor : ancestors) {
+      ancestor.precedes_orphan = access && (*access)->parent_ids().empty();
+    }
+  }
   ASSIGN_OR_RETURN(const std::optional<PassedAncestor> object,
                    find_departed_object(request, operation, inode_id, includes_orphans));
   if (object) {
@@ -361,6 +372,11 @@ Result<void> recheck_lookup_path(FuseRequest& request, client::Operation& operat
   if (!closed_ancestors.empty()) {
     ASSIGN_OR_RETURN(const SystemCall call,
                      get_coherence(request).get_requests().read_system_call(request));
+    // Concurrent lookups can have replaced the record of the name. After an error, the kernel may
+    // only repeat this LOOKUP, which would then count as part of a restart.
+    if (is_revalidation_stack(read_kernel_stack(request.thread_id))) {
+      return {};
+    }
     if (call.may_create_entry) {
       Result<void> result = recheck_creation_path(request, operation, parent_id);
       return !result && result.error().code == std::errc{ESTALE} ? Result<void>() : result;
@@ -422,6 +438,8 @@ void record_entry_change(const FuseRequest& request, const client::ChangedEntry&
     get_recalled_ancestors(request).add_local_change(
         entry.child->inode_id, entry.parent_id, *entry.child->access,
         get_coherence(request).get_requests().get_last_sequence());
+    get_recalled_ancestors(request).record_current_access(
+        entry.child->inode_id, *entry.child->access, entry.new_parent_id);
   }
 }
 

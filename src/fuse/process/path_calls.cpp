@@ -39,6 +39,11 @@ bool has_descriptor_argument(const SystemCall& call, InodeId inode_id) {
 
 }  // namespace
 
+// The VFS calls that function through a pointer, so it is never inlined.
+bool is_revalidation_stack(const std::string& stack) {
+  return absl::StrContains(stack, "fuse_dentry_revalidate");
+}
+
 PathUse classify_path_use(const SystemCall& call, InodeId inode_id, bool is_directory) {
   const std::string stack = read_kernel_stack(call.thread_id);
   if (has_any_frame(stack, kOpenFileFrames) || has_descriptor_argument(call, inode_id)) {

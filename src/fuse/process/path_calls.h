@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "fuse/coherence/kernel.h"
 
@@ -17,5 +18,6 @@ enum class PathUse : uint8_t {
 // The thread of `call` must be waiting for that request. Trusts no memory of the thread.
 [[nodiscard]] PathUse classify_path_use(const SystemCall& call, InodeId inode_id,
                                         bool is_directory);
+[[nodiscard]] bool is_revalidation_stack(const std::string& stack);
 
 }  // namespace epochfs::fuse
