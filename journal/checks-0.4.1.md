@@ -99,7 +99,6 @@ The third tester's recorders are among the [unmerged changes](unmerged-changes.m
 - One append of 200 KiB through `O_RDWR | O_APPEND | O_DIRECT` did not return for 40 s beside another mount's appends. Over 3,000 further rounds passed.
 - For a few round trips after another mount's truncation within a page, a write by offset through io_uring and `O_RDWR` can give `EINTR`.
 - `sync(2)` with one mapped store has not run on Linux 7.3, which waits for no write-back of a FUSE mount (bug 3461).
-- By the code, `recheck_open` ignores an unlinked file. A walk that waits twice might open a secret that was created and deleted while its directory was closed.
 - By the source of Linux 6.1 and 6.12, reading `wchan` takes `exec_update_lock`, and `is_waiting_for_inode_lock` does that under the handlers' lock.
 - Two concurrent `mount` commands beside a container may stack two mounts, and nothing restarts a killed `unmount-hook`.
 - `getcwd` returns a temporary name within seconds while two mounts rename and exchange directories (compare bug 3403).
