@@ -1,7 +1,6 @@
 # Bug 3520: an orphan of a lost lock's holder overwrites saved data
 
-Status: fixed, except for [bug 3521](bug-3521-daemon-of-lost-lock-holder-writes.md), [3534](bug-3534-orphan-of-inheriting-holder-writes.md) and
-[3535](bug-3535-mapping-holder-writes-after-thread-exit.md).
+Status: fixed, except for [bug 3647](bug-3647-indistinguishable-lost-lock-holder-writes.md). The fixes of bugs 3521, 3534 and 3535 extend this one.
 
 Found by an independent tester (a model), in 0.4.0.
 

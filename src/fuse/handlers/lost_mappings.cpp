@@ -51,7 +51,8 @@ Result<void> ProcessChecks::isolate_lost_mappings(FuseRequest& open, client::Ope
   std::vector<pid_t> thread_ids;
   for (const uint64_t file_handle : handles_.list_handles(inode_id, FileUse::kWrite)) {
     if (is_read_write_handle(file_handle)) {
-      thread_ids.push_back(handles_.find_handle(file_handle)->opener_thread_id);
+      const FileHandle& handle = *handles_.find_handle(file_handle);
+      thread_ids.insert(thread_ids.end(), {handle.opener_thread_id, handle.owner_process_id});
     }
   }
   FuseAdapter& adapter = get_adapter(open.handle);

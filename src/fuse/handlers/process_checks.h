@@ -31,6 +31,9 @@ class ProcessChecks {
   void add_handle(pid_t thread_id, InodeId inode_id, const fuse_file_info& info);
   void remove_handle(uint64_t file_handle);
   void handle_new_session();
+  void handle_lock_call(uint64_t file_handle, pid_t thread_id) {
+    record_lock_origin(handles_, file_handle, thread_id);
+  }
 
   // If this is false, check_open has nothing to check.
   [[nodiscard]] static bool needs_open_check(int open_flags);

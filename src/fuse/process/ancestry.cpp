@@ -3,9 +3,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ctime>
+#include <functional>
 #include <optional>
+#include <string>
 
 #include "fuse/process/thread_status.h"
+#include "system/thread_files.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -20,16 +24,26 @@ std::vector<ThreadStatus> read_parent_chain(pid_t thread_id) {
   return chain;
 }
 
-// A session leader has left the session of its creator, so nothing relates the two.
-std::optional<PossibleOrphan> detect_adoption(pid_t process_id, const ThreadStatus& parent) {
+void add_possible_adoption(pid_t process_id, const ThreadStatus& parent, Ancestry& ancestry) {
   const pid_t session_id = getsid(process_id);
-  if (session_id == process_id ||
-      (!parent.is_namespace_init && getsid(parent.process_id) == session_id)) {
-    return std::nullopt;
+  if (session_id == process_id) {
+    // Programs such as sshd create session leaders, and /proc does not show subreapers.
+    ancestry.origins.push_back(
+        {.process_id = process_id,
+         .is_detached = true,
+         .presumed_creator_id = parent.is_namespace_init ? 0 : parent.process_id});
+    return;
+  }
+  if (!parent.is_namespace_init && getsid(parent.process_id) == session_id) {
+    return;
   }
   const pid_t group_id = getpgid(process_id);
   const bool has_leader = group_id > 0 && group_id != process_id && getpgid(group_id) == group_id;
-  return PossibleOrphan{process_id, parent.process_id, session_id, has_leader ? group_id : 0};
+  const bool has_session_leader = session_id > 0 && getsid(session_id) == session_id;
+  ancestry.orphans.push_back(
+      {process_id, parent.process_id, session_id, has_leader ? group_id : 0});
+  ancestry.origins.push_back(
+      {.process_id = process_id, .is_detached = !has_leader && !has_session_leader});
 }
 
 void add_ancestors(pid_t thread_id, Ancestry& ancestry) {
@@ -40,9 +54,8 @@ void add_ancestors(pid_t thread_id, Ancestry& ancestry) {
       return;
     }
     ancestry.process_ids.push_back(process_id);
-    if (const auto orphan = index + 1 < chain.size() ? detect_adoption(process_id, chain[index + 1])
-                                                     : std::nullopt) {
-      ancestry.orphans.push_back(*orphan);
+    if (index + 1 < chain.size()) {
+      add_possible_adoption(process_id, chain[index + 1], ancestry);
     }
   }
 }
@@ -59,6 +72,33 @@ Ancestry read_ancestry(pid_t thread_id) {
     add_ancestors(orphan.session_id, ancestry);
   }
   return ancestry;
+}
+
+void read_origins(std::vector<ProcessOrigin>& origins) {
+  for (ProcessOrigin& origin : origins) {
+    origin.cgroup_hash = read_cgroup_hash(origin.process_id);
+    if (origin.presumed_creator_id != 0 &&
+        read_cgroup_hash(origin.presumed_creator_id) == origin.cgroup_hash) {
+      origin.process_id = 0;
+    } else {
+      origin.start_ticks = read_thread_start_ticks(origin.process_id).value_or(UINT64_MAX);
+    }
+  }
+  std::erase_if(origins, [](const ProcessOrigin& origin) { return origin.process_id == 0; });
+}
+
+uint64_t read_cgroup_hash(pid_t thread_id) {
+  std::string text;
+  std::getline(system::open_thread_file(thread_id, "cgroup"), text, '\0');
+  return text.empty() ? 0 : std::hash<std::string>()(text);
+}
+
+uint64_t read_boot_ticks() {
+  constexpr uint64_t kNanosecondsPerSecond = 1'000'000'000;
+  static const auto kTicksPerSecond = static_cast<uint64_t>(sysconf(_SC_CLK_TCK));
+  timespec now{};
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  return (now.tv_sec * kTicksPerSecond) + (now.tv_nsec * kTicksPerSecond / kNanosecondsPerSecond);
 }
 
 // An adopter is an ancestor of the parent that has exited.

@@ -133,6 +133,21 @@ std::set<InodeId> list_mapped_files(pid_t thread_id, dev_t device_number) {
   return inode_ids;
 }
 
+// Returns whether another process in the session of `mapper` has a descriptor of its handle.
+bool probe_session(const HandleCandidates& mapper, std::vector<FileDescriptor>& duplicates) {
+  const pid_t session_id = getsid(mapper.process_id);
+  return std::ranges::any_of(system::list_processes(), [&](pid_t process_id) {
+    if (process_id == mapper.process_id || process_id == getpid() ||
+        getsid(process_id) != session_id) {
+      return false;
+    }
+    HandleCandidates other{
+        .process_id = process_id, .file = mapper.file, .file_handle = mapper.file_handle};
+    std::ranges::move(probe_candidates(other), std::back_inserter(duplicates));
+    return other.has_candidate();
+  });
+}
+
 }  // namespace
 
 bool scan_descriptors(DescriptorScan& scan, size_t entry_budget) {
@@ -151,6 +166,12 @@ bool scan_descriptors(DescriptorScan& scan, size_t entry_budget) {
     }
   }
   return true;
+}
+
+bool has_live_thread(pid_t process_id) {
+  size_t entry_budget = SIZE_MAX;
+  return has_address_space(process_id) ||
+         has_address_space(list_table_owners(process_id, entry_budget).front());
 }
 
 std::vector<FileDescriptor> probe_candidates(HandleCandidates& candidates) {
@@ -190,7 +211,9 @@ std::vector<FileDescriptor> probe_candidates(HandleCandidates& candidates) {
   if (std::exchange(candidates.may_have_mapping, false) && !candidates.has_candidate()) {
     candidates.mapped_inode_ids =
         list_mapped_files(thread_ids.front(), candidates.file.device_number);
-    candidates.may_have_mapping = candidates.mapped_inode_ids->contains(candidates.file.inode_id);
+    candidates.may_have_mapping =
+        candidates.mapped_inode_ids->contains(candidates.file.inode_id) &&
+        !(candidates.has_other_handle && probe_session(candidates, duplicates));
   }
   return duplicates;
 }

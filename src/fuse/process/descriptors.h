@@ -35,6 +35,9 @@ struct DescriptorScan {
 // values, if the process has at least `entry_budget` threads and descriptors.
 bool scan_descriptors(DescriptorScan& scan, size_t entry_budget = SIZE_MAX);
 
+// False once each thread of the process is exiting. Takes no lock of the process.
+[[nodiscard]] bool has_live_thread(pid_t process_id);
+
 // The descriptors of one process that may have one FUSE handle.
 struct HandleCandidates {
   pid_t process_id = 0;
@@ -42,6 +45,9 @@ struct HandleCandidates {
   uint64_t file_handle = 0;
   std::optional<std::vector<int>> descriptors;  // Initially the result of scan_descriptors.
   bool may_have_mapping = false;                // One that keeps the handle without a descriptor.
+  // The mapping may have another handle. It counts unless a descriptor in the process's session
+  // explains why the handle is still open.
+  bool has_other_handle = false;
   pid_t orphan_id = 0;  // Unless it is 0, the process counts only as a former ancestor of that one.
   bool is_probed = false;
   std::optional<std::set<InodeId>> mapped_inode_ids;  // Of this mount, if the probe has read them.

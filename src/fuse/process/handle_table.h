@@ -22,6 +22,11 @@ struct FileHandle {
   FileUse use = FileUse::kRead;
   bool is_read_write = false;  // Only such a handle allows a shared writable mapping.
   pid_t opener_thread_id = 0;
+  uint64_t open_ticks = 0;  // The result of read_boot_ticks.
+  // Recorded by the first lock call, or 0. The process is the opener's, or the caller's if that
+  // thread had exited.
+  pid_t owner_process_id = 0;
+  uint64_t locker_cgroup_hash = 0;
 };
 
 // The file handles that the kernel holds, and their numbers for each file.
@@ -32,6 +37,11 @@ class HandleTable {
   std::optional<FileHandle> remove_handle(uint64_t file_handle);
   void clear_read_write_flag(uint64_t file_handle) {
     handles_.at(file_handle).is_read_write = false;
+  }
+  void set_lock_origin(uint64_t file_handle, pid_t owner_process_id, uint64_t cgroup_hash) {
+    FileHandle& handle = handles_.at(file_handle);
+    handle.owner_process_id = owner_process_id;
+    handle.locker_cgroup_hash = cgroup_hash;
   }
 
   // The result is null or valid until the next change.

@@ -16,7 +16,32 @@ namespace {
 // The event loop needs a few milliseconds for this number of threads and descriptors.
 constexpr size_t kInlineEntryBudget = 256;
 
+std::optional<pid_t> find_live_process(pid_t thread_id) {
+  const std::optional<ThreadStatus> status =
+      has_address_space(thread_id) ? read_thread_status(thread_id) : std::nullopt;
+  return status ? std::optional(status->process_id) : std::nullopt;
+}
+
+// Nothing but its start time and its cgroup relates a detached process to its creator.
+bool may_be_daemon_of_holder(const ProcessOrigin& origin, const FileHandle& handle) {
+  return origin.is_detached && origin.process_id != handle.owner_process_id &&
+         origin.start_ticks >= handle.open_ticks &&
+         (origin.cgroup_hash == handle.locker_cgroup_hash || origin.cgroup_hash == 0 ||
+          handle.locker_cgroup_hash == 0);
+}
+
 }  // namespace
+
+void record_lock_origin(HandleTable& handles, uint64_t file_handle, pid_t thread_id) {
+  const FileHandle* handle = handles.find_handle(file_handle);
+  if (handle == nullptr || handle->owner_process_id != 0) {
+    return;
+  }
+  const std::optional<pid_t> opener_id = find_live_process(handle->opener_thread_id);
+  handles.set_lock_origin(file_handle,
+                          opener_id ? *opener_id : find_live_process(thread_id).value_or(0),
+                          read_cgroup_hash(thread_id));
+}
 
 Result<void> LostLockCheck::check_threads(const client::Client& client, const HandleTable& handles,
                                           std::span<const pid_t> thread_ids, bool may_postpone) {
@@ -49,6 +74,10 @@ Result<void> LostLockCheck::check_threads(const client::Client& client, const Ha
       if (handle == nullptr || passed_checks_.contains({thread_id, file_handle})) {
         continue;
       }
+      if (may_postpone && !caller.has_read_origins && !caller.ancestry.origins.empty()) {
+        unread_caller_ = &caller;
+        return tl::unexpected(Error{kPostponed});
+      }
       ASSIGN_OR_RETURN(
           const bool is_holder,
           may_rely_on_handle(caller, file_handle, *handle, other_opener_ids[handle->inode_id]));
@@ -61,6 +90,17 @@ Result<void> LostLockCheck::check_threads(const client::Client& client, const Ha
     }
   }
   return {};
+}
+
+std::optional<std::vector<ProcessOrigin>> LostLockCheck::get_unread_origins() const {
+  return unread_caller_ != nullptr ? std::optional(unread_caller_->ancestry.origins) : std::nullopt;
+}
+
+void LostLockCheck::record_origins(std::vector<ProcessOrigin> origins) {
+  if (Caller* caller = std::exchange(unread_caller_, nullptr)) {
+    caller->ancestry.origins = std::move(origins);
+    caller->has_read_origins = true;
+  }
 }
 
 HandleCandidates* LostLockCheck::find_unprobed_candidates() {
@@ -93,11 +133,12 @@ Result<LostLockCheck::Descriptors> LostLockCheck::get_descriptors(const Ancestor
 }
 
 std::optional<pid_t> LostLockCheck::get_opener_id(const FileHandle& handle) {
-  const auto [element, is_new] = opener_ids_.try_emplace(handle.opener_thread_id);
-  if (is_new && has_address_space(handle.opener_thread_id)) {
-    if (const std::optional<ThreadStatus> status = read_thread_status(handle.opener_thread_id)) {
-      element->second = status->process_id;
-    }
+  const pid_t owner_id = handle.owner_process_id;
+  const auto [element, is_new] = opener_ids_.try_emplace({handle.opener_thread_id, owner_id});
+  if (is_new && owner_id == 0) {
+    element->second = find_live_process(handle.opener_thread_id);
+  } else if (is_new && has_live_thread(owner_id)) {
+    element->second = owner_id;
   }
   return element->second;
 }
@@ -125,12 +166,18 @@ Result<std::optional<pid_t>> LostLockCheck::find_opener(const FileHandle& handle
   return descriptors && descriptors->empty() ? std::nullopt : opener_id;
 }
 
-// While the opener has the file open, it represents the descendants that have inherited the handle.
+// A process that has inherited the handle is no former ancestor of an orphan that precedes the
+// open. So the opener suffices for such an orphan, while it has the file open.
 Result<std::span<const LostLockCheck::Ancestor>> LostLockCheck::list_ancestors(
     Caller& caller, const FileHandle& handle) {
   const Ancestry& ancestry = caller.ancestry;
   std::optional<pid_t> opener_id;
-  if (!ancestry.orphans.empty()) {
+  const auto is_later_orphan = [&](const ProcessOrigin& origin) {
+    return caller.has_read_origins && origin.start_ticks >= handle.open_ticks &&
+           std::ranges::count(ancestry.orphans, origin.process_id, &PossibleOrphan::process_id) !=
+               0;
+  };
+  if (!ancestry.orphans.empty() && std::ranges::none_of(ancestry.origins, is_later_orphan)) {
     ASSIGN_OR_RETURN(opener_id, find_opener(handle));
   }
   const auto [element, is_new] = caller.ancestors.try_emplace(opener_id);
@@ -155,14 +202,22 @@ Result<std::span<const LostLockCheck::Ancestor>> LostLockCheck::list_ancestors(
 Result<bool> LostLockCheck::may_rely_on_handle(Caller& caller, uint64_t file_handle,
                                                const FileHandle& handle,
                                                const OpenerIds& other_opener_ids) {
+  if (caller.has_read_origins &&
+      std::ranges::any_of(caller.ancestry.origins, [&](const ProcessOrigin& origin) {
+        return may_be_daemon_of_holder(origin, handle);
+      })) {
+    return true;
+  }
   ASSIGN_OR_RETURN(const std::span<const Ancestor> ancestors, list_ancestors(caller, handle));
-  // A mapping does not show its handle. The opener's counts unless it has another handle of the
-  // file, and an inherited one unless any process has.
+  // A mapping does not show its handle. It may have another one if its process or an ancestor has
+  // opened that.
   const std::optional<pid_t> opener_id = get_opener_id(handle);
-  const bool may_inherit_mapping =
-      other_opener_ids.empty() &&
-      (!opener_id || std::ranges::count(ancestors, *opener_id, &Ancestor::process_id) != 0);
-  const bool may_opener_map = !other_opener_ids.contains(opener_id);
+  const bool has_opener_ancestor =
+      opener_id && std::ranges::count(ancestors, *opener_id, &Ancestor::process_id) != 0;
+  const bool has_other_handle =
+      std::ranges::any_of(caller.ancestry.process_ids,
+                          [&](pid_t process_id) { return other_opener_ids.contains(process_id); });
+  const bool may_inherit_mapping = has_opener_ancestor || (!opener_id && !has_other_handle);
   for (const Ancestor& ancestor : ancestors) {
     const pid_t process_id = ancestor.process_id;
     ASSIGN_OR_RETURN(Descriptors scanned, get_descriptors(ancestor, handle.inode_id));
@@ -174,8 +229,10 @@ Result<bool> LostLockCheck::may_rely_on_handle(Caller& caller, uint64_t file_han
         .descriptors = std::move(scanned),
         // Only a probe may read the mappings.
         .may_have_mapping =
-            may_postpone_ && (process_id == opener_id ? may_opener_map : may_inherit_mapping) &&
+            may_postpone_ && may_inherit_mapping &&
             (mapped == mapped_inode_ids_.end() || mapped->second.contains(handle.inode_id)),
+        .has_other_handle =
+            process_id == opener_id ? other_opener_ids.contains(opener_id) : has_other_handle,
         .orphan_id = ancestor.orphan_id};
     const HandleCandidates& candidates =
         candidates_.try_emplace({process_id, ancestor.orphan_id, file_handle}, unprobed)

@@ -19,6 +19,9 @@
 
 namespace epochfs::fuse {
 
+// Call it before each attempt to set a lock. Reads /proc only for the first one of the handle.
+void record_lock_origin(HandleTable& handles, uint64_t file_handle, pid_t thread_id);
+
 // Finds the holders of the file locks that were lost with an earlier session, for one request.
 class LostLockCheck {
  public:
@@ -29,11 +32,13 @@ class LostLockCheck {
   // each process that has a descriptor or a mapping with the lock's handle, and to its descendants.
   // With `may_postpone`, it fails with kPostponed instead of scanning a large process. The caller
   // then runs get_required_scan on another thread, passes the result to record_scan, and repeats
-  // the check.
+  // the check. If get_unread_origins has a value, it calls read_origins and record_origins instead.
   [[nodiscard]] Result<void> check_threads(const client::Client& client, const HandleTable& handles,
                                            std::span<const pid_t> thread_ids, bool may_postpone);
   [[nodiscard]] const DescriptorScan& get_required_scan() const { return required_scan_; }
   void record_scan(const DescriptorScan& scan);
+  [[nodiscard]] std::optional<std::vector<ProcessOrigin>> get_unread_origins() const;
+  void record_origins(std::vector<ProcessOrigin> origins);
   // Once a check has failed, no result is final until this returns null.
   [[nodiscard]] HandleCandidates* find_unprobed_candidates();
 
@@ -48,12 +53,13 @@ class LostLockCheck {
 
   struct Caller {
     Ancestry ancestry;
+    bool has_read_origins = false;
     // The results of list_ancestors, by the result of find_opener.
     std::map<std::optional<pid_t>, std::vector<Ancestor>> ancestors;
   };
 
   [[nodiscard]] Result<Descriptors> get_descriptors(const Ancestor& process, InodeId inode_id);
-  // Returns the process of the handle's opener, unless that thread has exited.
+  // Returns the process of the handle's opener, unless it has exited or is unknown.
   [[nodiscard]] std::optional<pid_t> get_opener_id(const FileHandle& handle);
   // Returns the openers of the file's handles without a lost lock.
   [[nodiscard]] OpenerIds list_other_openers(const client::Client& client,
@@ -72,8 +78,10 @@ class LostLockCheck {
   bool may_postpone_ = false;         // The argument of the current check_threads.
   std::map<std::pair<pid_t, InodeId>, Descriptors> scanned_descriptors_;
   std::map<pid_t, std::set<InodeId>> mapped_inode_ids_;  // By process.
-  std::map<pid_t, std::optional<pid_t>> opener_ids_;     // By thread.
-  std::map<pid_t, Caller> callers_;                      // By thread.
+  // By opening thread and FileHandle::owner_process_id.
+  std::map<std::pair<pid_t, pid_t>, std::optional<pid_t>> opener_ids_;
+  std::map<pid_t, Caller> callers_;  // By thread.
+  Caller* unread_caller_ = nullptr;  // The check waits for its origins.
   // By process, orphan and handle.
   std::map<std::tuple<pid_t, pid_t, uint64_t>, HandleCandidates> candidates_;
   // By thread and handle. A request must not fail a repeated check after its mutation.

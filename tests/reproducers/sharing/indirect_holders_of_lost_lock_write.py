@@ -3,7 +3,9 @@
 Trigger: each process below waits while its mount is cut off and another mount takes the locks. It
 then creates a directory.
 Expected: EIO for each holder and descendant, and success for each unrelated process
-(docs/processes.md#lost-locks). With --daemon, the only holder's orphan has its own session.
+(docs/processes.md#lost-locks). With --daemon, the orphans have their own sessions.
+With --subreaper, a process of the holder's session adopts the orphan. With --ambiguous-mapping, the
+holder has a mapping and another handle of the file, and its child has the lock's descriptor.
 With --control, no lock is lost, and all succeed.
 """
 
@@ -21,6 +23,7 @@ from support.runner import IS_CONTROL, run_reproducer
 
 # The kernel records the start of a process in ticks of 10 ms.
 START_INTERVAL_SECONDS = 0.03
+PR_SET_CHILD_SUBREAPER = 36
 
 
 def run_steps(name, steps, lock_path, signal_directory):
@@ -37,6 +40,11 @@ def run_steps(name, steps, lock_path, signal_directory):
             os.setsid()
         elif step == "setpgid":
             os.setpgid(0, 0)
+        elif step == "subreaper":
+            assert LIBC.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
+        elif step == "share":
+            if os.fork() == 0:
+                time.sleep(600)
         elif os.fork():
             if step == "fork":
                 os.wait()
@@ -49,7 +57,10 @@ def run_steps(name, steps, lock_path, signal_directory):
 
 
 # The child continues after "fork" and "orphan". Its parent exits after "orphan".
-EARLIER_CASES = {"earlier_orphan": ("orphan", "ok")}
+EARLIER_CASES = {
+    "earlier_orphan": ("orphan", "ok"),
+    "earlier_daemon": ("fork setsid orphan", "ok"),
+}
 CASES = {
     "orphan": ("open lock fork close orphan", "EIO"),
     "orphan_with_own_group": ("open lock fork close orphan setpgid", "EIO"),
@@ -61,16 +72,26 @@ CASES = {
     "inherited_mapping": ("open lock map close fork", "EIO"),
     "mapping_of_daemon": ("fork open lock map close setsid orphan", "EIO"),
     "mapping_of_zombie": ("open lock map close orphan setsid", "EIO"),
+    "mapping_of_reopened_file": ("open lock map close open", "EIO"),
+    "inherited_mapping_of_reopened_file": ("open lock map close fork open", "EIO"),
     "sibling": ("", "ok"),
     "sibling_with_own_mapping": ("open map close", "ok"),
     "orphan_of_other_group": ("setpgid fork orphan", "ok"),
-    "orphan_of_other_session": ("fork setsid orphan", "ok"),
+    "orphan_of_other_session": ("fork setsid fork orphan", "ok"),
 }
-DAEMON_CASES = {"daemon": ("open lock fork close setsid orphan", "EIO")}
+CASES_BY_OPTION = {
+    "--daemon": {
+        "daemon": ("open lock fork close setsid orphan", "EIO"),
+        "session_leader": ("open lock fork close orphan setsid", "EIO"),
+        "child_of_daemon": ("open lock fork close setsid orphan fork", "EIO"),
+    },
+    "--subreaper": {"adopted": ("subreaper fork open lock fork close orphan", "EIO")},
+    "--ambiguous-mapping": {"mapping": ("open lock share map close open", "EIO")},
+}
 
 
 def run_case():
-    cases = DAEMON_CASES if "--daemon" in sys.argv else EARLIER_CASES | CASES
+    cases = next(filter(None, map(CASES_BY_OPTION.get, sys.argv)), EARLIER_CASES | CASES)
     lock_names = {name: name.removeprefix("sibling_with_own_") for name in cases}
     with start_cluster("--servers=1", "--sites=2", "--lease=3s", "-o", "busy_poll=0") as cluster:
         directory = cluster.work_directory

@@ -3,7 +3,6 @@
 Trigger: a thread opens, locks and maps a file, closes the descriptor and exits. An unrelated
 process of the mount has that file open for reading. The mount is cut off beyond its lease, and
 another mount takes the lock and saves the protected file. Then the first process writes that file.
-It has neither inherited the mapping nor opened the locked file again (bug 3521).
 Expected: each change by a process with a mapping of the lost lock's descriptor fails with EIO
 (docs/processes.md#lost-locks).
 With --control, the thread keeps running.
