@@ -22,5 +22,5 @@ While the backlog exceeds twice its limit, a background job moves each new epoch
 
 ## Cost
 
-The state directory holds the dirty pages until their commit. If its disk is full or hangs, they stay in memory as before. A task can wait for a read or for the close of that file.
-If the disk returns other data, the daemon exits, and the edges recover what they have.
+The state directory holds the dirty pages until their commit. If its disk is full or hangs, they stay in memory as before.
+[Bug 3640](bug-3640-unreadable-spill-file-aborts-daemon.md) covers read errors.

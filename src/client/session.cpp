@@ -60,7 +60,9 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
       paths(environment.paths) {
   context.find_oldest_recall = [this] { return recalls.find_oldest_recall(); };
   context.find_recoverable_sequence = [this] {
-    return is_closing ? std::nullopt : std::optional(pipeline.get_last_returned_sequence());
+    return is_closing || supplier.has_unreadable_epoch()
+               ? std::nullopt
+               : std::optional(pipeline.get_last_returned_sequence());
   };
   link->set_handlers({
       .on_notification =

@@ -1,4 +1,7 @@
 // The write-back of mapped pages in a long cut of an office.
+#include <algorithm>
+#include <filesystem>
+
 #include "base/probe.h"
 #include "client/client_fixture.h"
 #include "model/limits.h"
@@ -140,39 +143,102 @@ TEST_F(MappingCut, AWriteBackWaitsForAPendingChangeOfItsFileOnlyWithinTheLease) 
 }
 
 // The parameter is the duration of the cut after the write-backs.
-class SpilledEpochs : public testing::TestWithParam<Duration> {};
+class SpilledEpochs : public testing::TestWithParam<Duration> {
+ protected:
+  void SetUp() override {
+    const InodeId file_id =
+        mapper_.create_file("/d/mapped", std::string(content_.size(), 'x')).value();
+    mapper_.get_client().add_reference(file_id);
+    ASSERT_OK(mapper_.flush_mutations());
+    for (uint64_t offset = 0; offset < content_.size(); offset += kBlockBytes) {
+      ASSERT_OK(mapper_.run_attempt([&](Operation& operation) {
+        return operation.reserve_pages(file_id, offset, kBlockBytes);
+      }));
+    }
+    const uint64_t spill_count = get_probe_counts()["client.epoch_spilled"];
+    cluster_.cut_site(0);
+    cluster_.run_for(17s);
+    if (is_mapper_isolated_) {
+      cluster_.isolate_host(mapper_.get_address());
+    }
+    for (uint64_t offset = 0; offset < content_.size(); offset += kBlockBytes) {
+      ASSERT_OK(mapper_.run_attempt([&](Operation& operation) {
+        return operation.write_data(file_id, offset, content_.substr(offset, kBlockBytes),
+                                    {.is_write_back = true});
+      }));
+    }
+    cluster_.run_for(GetParam());
+    EXPECT_GT(get_probe_counts()["client.epoch_spilled"], spill_count);
+  }
+
+  // The file has no name, so only its descriptor leads to it.
+  void truncate_spill_file() const {
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      if (std::error_code error;
+          read_symlink(entry.path(), error).parent_path() == directory_.get_path()) {
+        resize_file(entry.path(), 0);
+        return;
+      }
+    }
+    FAIL() << "no descriptor of the spill file";
+  }
+
+  std::string read_from_other_site() {
+    return cluster_.add_client({.site_index = 1}).read_file("/d/mapped").value();
+  }
+
+  bool is_mapper_isolated_ = false;
+  const TemporaryDirectory directory_;
+  const std::string content_ = make_content(2 * kMiB);
+  SimulatedCluster cluster_{{.site_count = 2}};
+  TestClient& mapper_ = add_writer(
+      cluster_, "/d",
+      {.client = {.memory_limit_bytes = 2 * kMiB, .spill_directory_path = directory_.get_path()}});
+};
 
 TEST_P(SpilledEpochs, ReachTheServersAfterTheCut) {
-  const TemporaryDirectory directory;
-  SimulatedCluster cluster({.site_count = 2});
-  TestClient& mapper = add_writer(
-      cluster, "/d",
-      {.client = {.memory_limit_bytes = 2 * kMiB, .spill_directory_path = directory.get_path()}});
-  const std::string content = make_content(2 * kMiB);
-  const InodeId file_id = mapper.create_file("/d/mapped", std::string(content.size(), 'x')).value();
-  mapper.get_client().add_reference(file_id);
-  ASSERT_OK(mapper.flush_mutations());
-  for (uint64_t offset = 0; offset < content.size(); offset += kBlockBytes) {
-    ASSERT_OK(mapper.run_attempt([&](Operation& operation) {
-      return operation.reserve_pages(file_id, offset, kBlockBytes);
-    }));
-  }
-  const uint64_t spill_count = get_probe_counts()["client.epoch_spilled"];
-  cluster.cut_site(0);
-  cluster.run_for(17s);
-  for (uint64_t offset = 0; offset < content.size(); offset += kBlockBytes) {
-    ASSERT_OK(mapper.run_attempt([&](Operation& operation) {
-      return operation.write_data(file_id, offset, content.substr(offset, kBlockBytes),
-                                  {.is_write_back = true});
-    }));
-  }
-  cluster.run_for(GetParam());
-  EXPECT_GT(get_probe_counts()["client.epoch_spilled"], spill_count);
-  cluster.heal_all_cuts();
-  EXPECT_TRUE(cluster.add_client({.site_index = 1}).read_file("/d/mapped") == content);
-  EXPECT_EQ(mapper.get_client().get_discard_count(), 0);
+  cluster_.heal_all_cuts();
+  EXPECT_TRUE(read_from_other_site() == content_);
+  EXPECT_EQ(mapper_.get_client().get_discard_count(), 0);
 }
 
+TEST_P(SpilledEpochs, AreRecoveredFromTheEdgesIfTheirFileIsDamaged) {
+  truncate_spill_file();
+  cluster_.heal_all_cuts();
+  EXPECT_TRUE(read_from_other_site() == content_);
+  ASSERT_OK(mapper_.create_directory("/d/later"));
+  EXPECT_EQ(mapper_.get_client().get_discard_count(), 0);
+}
+
+// The edges have received none of the epochs.
+class UnsavedSpilledEpochs : public SpilledEpochs {
+ protected:
+  UnsavedSpilledEpochs() { is_mapper_isolated_ = true; }
+};
+
+TEST_P(UnsavedSpilledEpochs, ReachTheServersAfterTheCut) {
+  cluster_.heal_all_cuts();
+  EXPECT_TRUE(read_from_other_site() == content_);
+  EXPECT_EQ(mapper_.get_client().get_discard_count(), 0);
+}
+
+TEST_P(UnsavedSpilledEpochs, AreDiscardedIfTheirFileIsDamaged) {
+  truncate_spill_file();
+  cluster_.heal_all_cuts();
+  const std::string data = read_from_other_site();
+  cluster_.run_for(5s);
+  const size_t saved_bytes = std::ranges::mismatch(data, content_).in1 - data.begin();
+  EXPECT_GT(saved_bytes, 0);
+  EXPECT_LT(saved_bytes, content_.size());
+  EXPECT_TRUE(data.substr(saved_bytes) == std::string(content_.size() - saved_bytes, 'x'));
+  const auto report = mapper_.get_client().acknowledge_discarded_epochs();
+  ASSERT_TRUE(report);
+  EXPECT_THAT(report->paths, testing::ElementsAre("d/mapped"));
+  ASSERT_OK(mapper_.create_directory("/d/later"));
+}
+
+INSTANTIATE_TEST_SUITE_P(CutDurations, UnsavedSpilledEpochs,
+                         testing::Values(Duration(1s), Duration(30s)));
 INSTANTIATE_TEST_SUITE_P(CutDurations, SpilledEpochs, testing::Values(Duration(1s), Duration(30s)));
 
 TEST(SavedMutations, AWriteBackIsSavedWithoutACaller) {

@@ -25,7 +25,7 @@ BatchFolder::BatchFolder(const Backlog::Epochs::const_iterator& first,
 
 // The steps go from the newest epoch backwards, so no intermediate result has data that a later
 // epoch removes.
-std::string BatchFolder::fold_batch(uint64_t step_bytes) const {
+std::optional<std::string> BatchFolder::fold_batch(uint64_t step_bytes) const {
   std::string result;
   for (auto next = change_sets_.rbegin(); next != change_sets_.rend();) {
     std::vector<std::shared_ptr<const std::string>> loaded_change_sets;
@@ -34,8 +34,11 @@ std::string BatchFolder::fold_batch(uint64_t step_bytes) const {
     const uint64_t limit_bytes = std::max<uint64_t>(step_bytes, result.size());
     for (uint64_t size_bytes = 0; next != change_sets_.rend() && size_bytes <= limit_bytes;
          ++next) {
-      const std::string& change_set = *loaded_change_sets.emplace_back((*next)->load_data());
-      inputs.push_front(decode_epoch(change_set, buffers.emplace_back()).value());
+      const auto& change_set = loaded_change_sets.emplace_back((*next)->load_data());
+      if (change_set == nullptr) {
+        return std::nullopt;
+      }
+      inputs.push_front(decode_epoch(*change_set, buffers.emplace_back()).value());
       size_bytes += inputs.front().size();
     }
     if (!result.empty()) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,8 +18,8 @@ class BatchFolder {
               const Backlog::Epochs::const_iterator& end);
 
   // Returns a serialized ChangeSet. Needs a few times the memory of the result or of `step_bytes`,
-  // however much the run cancels.
-  [[nodiscard]] std::string fold_batch(uint64_t step_bytes) const;
+  // however much the run cancels. Returns nothing if a spilled epoch is unreadable.
+  [[nodiscard]] std::optional<std::string> fold_batch(uint64_t step_bytes) const;
 
  private:
   std::vector<std::shared_ptr<const StoredChangeSet>> change_sets_;

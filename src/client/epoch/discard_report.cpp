@@ -11,9 +11,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/check.h"
-#include "base/serialization.h"
-#include "model/epoch_encoding.h"
 #include "model/fold.h"
 
 namespace epochfs::client {
@@ -84,17 +81,9 @@ class PathResolver {
 proto::ChangeSet fold_epochs(const Backlog::Epochs::const_iterator& first,
                              const Backlog::Epochs::const_iterator& end) {
   std::deque<std::string> change_sets;
-  std::string buffer;
   ChangeSetFolder folder;
   for (auto epoch = first; epoch != end; ++epoch) {
-    const std::shared_ptr<const std::string> encoded = epoch->change_set->load_data();
-    const std::string_view serialized = decode_epoch(*encoded, buffer).value();
-    proto::ChangeSet change_set;
-    CHECK(change_set.ParseFromArray(serialized.data(), static_cast<int>(serialized.size())));
-    for (proto::ObjectChange& change : *change_set.mutable_objects()) {
-      change.clear_writes();
-    }
-    folder.append_change_set(change_sets.emplace_back(serialize_message(change_set)));
+    folder.append_change_set(change_sets.emplace_back(epoch->change_set->get_metadata()));
   }
   return std::move(folder).take_result();
 }

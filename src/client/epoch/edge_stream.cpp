@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "client/epoch/epoch_supplier.h"
 #include "client/link/shard_link.h"
 #include "model/epoch_encryption.h"
 #include "proto/message.pb.h"
@@ -69,6 +68,9 @@ void EdgeStream::send_released_epochs(SharedAppend& shared_append) {
         shared_append->edge_append().epochs(0).first_sequence() != sent_sequence_ + 1) {
       shared_append = build_append();
     }
+    if (!shared_append) {
+      return;
+    }
     connection_->send_shared_message(shared_append);
     const uint64_t unsent_bytes = backlog_.get_bytes_after(sent_sequence_);
     sent_sequence_ = shared_append->edge_append().epochs().rbegin()->last_sequence();
@@ -91,7 +93,7 @@ void EdgeStream::send_released_epochs(SharedAppend& shared_append) {
   }
 }
 
-EdgeStream::SharedAppend EdgeStream::build_append() const {
+EdgeStream::SharedAppend EdgeStream::build_append() {
   auto message = std::make_shared<proto::Message>();
   proto::EdgeAppendRequest& request = *message->mutable_edge_append();
   request.set_committed_sequence(backlog_.get_committed_sequence());
@@ -107,12 +109,23 @@ EdgeStream::SharedAppend EdgeStream::build_append() const {
        epoch != backlog_.get_epochs().end() && epoch->last_sequence <= released_sequence_ &&
        epoch->begin_offset_bytes - first->begin_offset_bytes <= append_bytes;
        ++epoch) {
-    proto::EdgeEpoch& copy = *request.add_epochs() = make_edge_epoch(*epoch);
+    std::optional<proto::EdgeEpoch> loaded = make_edge_epoch(*epoch);
+    if (!loaded) {
+      break;
+    }
+    proto::EdgeEpoch& copy = *request.add_epochs() = *std::move(loaded);
     if (may_be_revoked) {
       copy.set_change_set(encrypt_epoch(context_.epoch_key,
                                         generate_random_bytes(context_.runtime, kEpochNonceBytes),
                                         copy.change_set()));
     }
+  }
+  if (request.epochs().empty()) {
+    loader_.load_epochs(sent_sequence_, append_bytes, [this] {
+      SharedAppend append;
+      send_released_epochs(append);
+    });
+    return nullptr;
   }
   return message;
 }

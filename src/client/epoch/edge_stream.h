@@ -8,6 +8,7 @@
 
 #include "base/lifetime.h"
 #include "client/epoch/backlog.h"
+#include "client/epoch/epoch_supplier.h"
 #include "client/link/session_lease.h"
 #include "client/session_context.h"
 #include "runtime/backoff.h"
@@ -49,11 +50,13 @@ class EdgeStream {
   void send_released_epochs(SharedAppend& shared_append);
   void receive_message(const proto::Message& message);
   void handle_failure(const std::string& error);
-  [[nodiscard]] SharedAppend build_append() const;
+  // Returns null if the next epoch is spilled. send_released_epochs then runs after its load.
+  [[nodiscard]] SharedAppend build_append();
 
   SessionContext& context_;
   const SessionLease& lease_;
   const Backlog& backlog_;
+  SpilledEpochLoader loader_{context_.runtime, backlog_};
   std::string address_;
   Task on_change_;
   std::unique_ptr<Connection> connection_;

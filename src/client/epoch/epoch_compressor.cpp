@@ -21,6 +21,10 @@ constexpr Duration kJobTimeout = std::chrono::milliseconds(20);
 // The longest that a save waits for all jobs.
 constexpr Duration kSaveTimeout = std::chrono::milliseconds(8);
 
+std::optional<std::string> compress_epoch(const std::shared_ptr<const std::string>& data) {
+  return data ? compress_data(*data, kCompressionLevel) : std::nullopt;
+}
+
 }  // namespace
 
 void EpochCompressor::compress_newest_epoch() {
@@ -29,8 +33,7 @@ void EpochCompressor::compress_newest_epoch() {
     return;
   }
   if (epoch.size_bytes <= kMaxInlineEpochBytes) {
-    replace_epoch(epoch.first_sequence,
-                  compress_data(*epoch.change_set->load_data(), kCompressionLevel));
+    replace_epoch(epoch.first_sequence, compress_epoch(epoch.change_set->find_data()));
     return;
   }
   if (job_count_ == kMaxJobCount) {
@@ -44,9 +47,7 @@ void EpochCompressor::compress_newest_epoch() {
   awaited_sequences_.insert(epoch.first_sequence);
   const auto result = std::make_shared<std::optional<std::string>>();
   runtime_.run_in_background(
-      [result, input = epoch.change_set] {
-        *result = compress_data(*input->load_data(), kCompressionLevel);
-      },
+      [result, input = epoch.change_set] { *result = compress_epoch(input->load_data()); },
       lifetime_.guard_callback([this, result, first_sequence = epoch.first_sequence] {
         finish_job(first_sequence, std::move(*result));
       }));

@@ -3,11 +3,28 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <optional>
+#include <thread>
 #include <utility>
 
 #include "base/probe.h"
+#include "base/thread_start.h"
 
 namespace epochfs::client {
+namespace {
+
+// A task may drop the last reference, and freeing the blocks of the file waits for its disk.
+void close_in_background(const FileDescriptor* file) {
+  std::optional<std::jthread> thread =
+      file->is_valid() ? try_start_thread([file](const auto&) { delete file; }) : std::nullopt;
+  if (thread) {
+    thread->detach();
+  } else {
+    delete file;
+  }
+}
+
+}  // namespace
 
 void EpochSpiller::add_change_set(const std::shared_ptr<StoredChangeSet>& change_set,
                                   uint64_t backlog_bytes) {
@@ -28,8 +45,9 @@ void EpochSpiller::start_job() {
                                   path = context_.options.spill_directory_path] {
     std::shared_ptr<const FileDescriptor> descriptor = file->descriptor.lock();
     if (descriptor == nullptr) {
-      descriptor = std::make_shared<const FileDescriptor>(
-          open(path.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR));
+      descriptor = {
+          new FileDescriptor(open(path.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR)),
+          close_in_background};
       *file = {descriptor};
     }
     for (const std::weak_ptr<StoredChangeSet>& element : queue) {

@@ -179,12 +179,12 @@ void Reintegrator::start_batch(const EpochIterator& first, const BatchSelection&
   context_.is_uploading = true;
   in_flight_upload_bytes_ += upload_bytes;
   in_flight_bytes_ += selection.folded_bytes;
-  if (const auto change_set = selection.epoch_count == 1 ? first->change_set->load_data() : nullptr;
+  if (const auto change_set = selection.epoch_count == 1 ? first->change_set->find_data() : nullptr;
       change_set && !is_compressed_data(*change_set)) {
     send_batch(first_sequence, *change_set);
     return;
   }
-  auto result = std::make_shared<std::string>();
+  auto result = std::make_shared<std::optional<std::string>>();
   context_.runtime.run_in_background(
       [result, folder = BatchFolder(first, end), step_bytes = get_max_batch_bytes() / 4] {
         *result = folder.fold_batch(step_bytes);
@@ -193,16 +193,22 @@ void Reintegrator::start_batch(const EpochIterator& first, const BatchSelection&
           [this, first_sequence, result] { send_batch(first_sequence, std::move(*result)); }));
 }
 
-void Reintegrator::send_batch(Sequence first_sequence, std::string change_set) {
+void Reintegrator::send_batch(Sequence first_sequence, std::optional<std::string> change_set) {
   const auto batch = std::ranges::find(batches_, first_sequence, &Batch::first_sequence);
   if (batch == batches_.end()) {
     return;
   }
-  batch->size_bytes = change_set.size();
+  if (!change_set) {
+    batch->is_unreadable = true;
+    reject_unreadable_batch();
+    send_due_batches();
+    return;
+  }
+  batch->size_bytes = change_set->size();
   batch->send_time = context_.runtime.get_time();
   link_estimator_.record_batch(batch->size_bytes);
   sender_.send_batch(
-      first_sequence, std::move(change_set),
+      first_sequence, *std::move(change_set),
       link_estimator_.get_transfer_duration(batch->upload_bytes) / kTransferEstimateDivisor,
       [this, batch = *batch](const proto::Message& reply) { receive_reply(batch, reply); });
 }
@@ -225,8 +231,17 @@ void Reintegrator::receive_reply(const Batch& batch, const proto::Message& reply
     handle_rejection(batch, reply.has_commit_reply() ? reply.commit_reply().rejection()
                                                      : get_reply_error(reply).message);
   }
+  reject_unreadable_batch();
   send_due_batches();
   context_.retry_operations();
+}
+
+void Reintegrator::reject_unreadable_batch() {
+  if (!batches_.empty() && batches_.front().is_unreadable) {
+    handle_rejection(Batch(batches_.front()),
+                     fmt::format("its file in state directory {:?} is unreadable or damaged",
+                                 context_.options.spill_directory_path));
+  }
 }
 
 void Reintegrator::handle_rejection(const Batch& batch, const std::string& reason) {

@@ -50,6 +50,7 @@ class Reintegrator {
     uint64_t upload_bytes = 0;  // An estimate of its size after compression.
     uint64_t size_bytes = 0;    // 0 until it is folded.
     TimePoint send_time;
+    bool is_unreadable = false;  // The state directory has lost one of its epochs.
   };
   struct SendLimit {
     std::weak_ptr<const Sequence> last_sequence;
@@ -66,7 +67,9 @@ class Reintegrator {
   // Returns the lowest limit that remains, or UINT64_MAX.
   Sequence expire_send_limits();
   void start_batch(const EpochIterator& first, const BatchSelection& selection);
-  void send_batch(Sequence first_sequence, std::string change_set);
+  void send_batch(Sequence first_sequence, std::optional<std::string> change_set);
+  // Treats the oldest batch as rejected if it is unreadable. So all earlier epochs commit first.
+  void reject_unreadable_batch();
   void receive_reply(const Batch& batch, const proto::Message& reply);
   void handle_rejection(const Batch& batch, const std::string& reason);
 

@@ -15,8 +15,13 @@ class StoredChangeSet {
   explicit StoredChangeSet(std::string data);
 
   [[nodiscard]] uint64_t get_size_bytes() const { return size_bytes_; }
-  // Ends the process if the file no longer has the data, so that no damaged epoch is sent.
+  // Waits for no disk. Returns null if only the file has the data, and no result of load_data
+  // exists.
+  [[nodiscard]] std::shared_ptr<const std::string> find_data() const;
+  // Returns null if the file is unreadable or damaged.
   [[nodiscard]] std::shared_ptr<const std::string> load_data() const;
+  // Returns a serialized ChangeSet without its writes. Waits for no disk.
+  [[nodiscard]] std::string get_metadata() const;
   // Call it at most once. The data stays in memory if the write fails.
   void move_to_file(std::shared_ptr<const FileDescriptor> file, uint64_t offset);
 
@@ -26,11 +31,15 @@ class StoredChangeSet {
     std::shared_ptr<const FileDescriptor> file;
     uint64_t offset = 0;
     uint64_t checksum = 0;
+    std::shared_ptr<const std::string> metadata;
   };
+
+  [[nodiscard]] Location get_location() const;
 
   const uint64_t size_bytes_;
   mutable Mutex mutex_;
   Location location_ ABSL_GUARDED_BY(mutex_);
+  mutable std::weak_ptr<const std::string> loaded_data_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace epochfs::client
