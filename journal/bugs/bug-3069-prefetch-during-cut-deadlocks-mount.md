@@ -29,4 +29,4 @@ A fill of one page can be such a request, whose failure would reach its caller. 
 
 A prefetch of more than 1,024 outstanding ranges is incomplete, even on a healthy mount.
 
-[Bug 3467](bug-3467-faulting-prefetchers-block-other-files.md) remains.
+[Bug 3467](bug-3467-faulting-prefetchers-block-other-files.md) covers a thread that sleeps in `fuse_read_folio`.

@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include "base/probe.h"
 #include "client/client_fixture.h"
 #include "kernel_model/linux/file_calls.h"
 #include "kernel_model/linux/page_cache.h"
@@ -219,6 +220,27 @@ TEST_P(BackgroundQueue, WaitingReadAheadsBlockNoWriteBack) { expect_progress_aft
 
 TEST_P(BackgroundQueue, WaitingReadAheadsOfOnePageBlockNoWriteBack) {
   expect_progress_after_long_cut(1);
+}
+
+// See bug 3467.
+TEST_P(BackgroundQueue, PrefetchersThatWaitForAPageFreeTheirSlots) {
+  constexpr uint64_t kThreadCount = 2;
+  constexpr uint64_t kReadAheadCount = kSlotCount / kThreadCount;
+  cluster_.isolate_host(mount_.get_client().get_address());
+  const uint64_t cancelled_count = get_probe_counts()["fuse.excess_read_ahead_cancelled"];
+  for (uint64_t first_index = 0; first_index < 16 * kThreadCount; first_index += 16) {
+    start_thread([=, this] {
+      for (uint64_t index = 0; index < kReadAheadCount; ++index) {
+        start_read_ahead(table_.handle, first_index + (2 * index), 1);
+      }
+      EXPECT_TRUE(read_page(table_.handle, first_index + 1));
+    });
+  }
+  cluster_.run_for(2s);
+  EXPECT_GE(get_probe_counts()["fuse.excess_read_ahead_cancelled"] - cancelled_count,
+            kSlotCount / 2);
+  cluster_.heal_all_cuts();
+  EXPECT_TRUE(join_threads());
 }
 
 TEST_P(BackgroundQueue, ManyWaitingReadersGetNoError) {

@@ -183,6 +183,9 @@ BackgroundQueue::FillingThread BackgroundQueue::inspect_thread(pid_t thread_id) 
 // `sequences` are those of fills that the thread had sent before its inspection.
 void BackgroundQueue::classify_fills(const std::vector<uint64_t>& sequences,
                                      const FillingThread& thread) {
+  if (thread.is_reading_page) {
+    cancel_earlier_fills(sequences);
+  }
   for (const uint64_t sequence : sequences) {
     const auto fill = held_fills_.find(sequence);
     if (fill == held_fills_.end()) {
@@ -196,6 +199,26 @@ void BackgroundQueue::classify_fills(const std::vector<uint64_t>& sequences,
     } else if (thread.is_reading_page && sequences.size() == 1) {
       held_fills_.erase(fill);
       ++held_foreground_count_;
+    }
+  }
+}
+
+// A thread sends nothing after its synchronous fill. Only one of its read-aheads can still be
+// queued in the kernel then, and get a higher id. The last fills by id stay, and so do those by
+// arrival.
+void BackgroundQueue::cancel_earlier_fills(const std::vector<uint64_t>& sequences) {
+  constexpr size_t kKeptFillCount = 2;
+  std::vector<std::pair<uint64_t, uint64_t>> ids_and_sequences;
+  for (const uint64_t sequence : sequences) {
+    if (const auto fill = held_fills_.find(sequence); fill != held_fills_.end()) {
+      ids_and_sequences.emplace_back(fill->second.request->kernel_id, sequence);
+    }
+  }
+  std::ranges::sort(ids_and_sequences);
+  for (size_t index = 0; index + kKeptFillCount < ids_and_sequences.size(); ++index) {
+    if (const uint64_t sequence = ids_and_sequences[index].second;
+        sequence < sequences[sequences.size() - kKeptFillCount]) {
+      cancel_read_ahead(sequence);
     }
   }
 }

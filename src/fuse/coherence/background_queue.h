@@ -60,6 +60,8 @@ class BackgroundQueue : CoherenceContext {
   void inspect_fills(std::map<pid_t, std::vector<uint64_t>> sequences_by_thread, Task on_done);
   [[nodiscard]] static FillingThread inspect_thread(pid_t thread_id);
   void classify_fills(const std::vector<uint64_t>& sequences, const FillingThread& thread);
+  // `sequences` ascend, and are those of a thread that waits for a synchronous fill.
+  void cancel_earlier_fills(const std::vector<uint64_t>& sequences);
   void cancel_read_ahead(uint64_t sequence);
 
   uint64_t write_back_count_ = 0;

@@ -85,6 +85,7 @@ class DispatchScope {
 
   // Whether the request of this thread's scope has a flag that asks to clear set-id bits.
   [[nodiscard]] static bool has_clear_set_id_flag();
+  [[nodiscard]] static uint64_t get_request_id();  // The field `unique` of that request.
   // That request must be a SETLK or SETLKW.
   [[nodiscard]] static uint32_t get_locking_process_id();
   // Returns false for a notification, and if this thread has no scope for that device.

@@ -28,6 +28,8 @@ void* FuseChannel::get_handler_context(fuse_req_t handle) {
 // No modeled file has a set-id bit.
 bool FuseChannel::must_clear_set_id_bits() { return false; }
 
+uint64_t FuseChannel::get_request_id(fuse_req_t handle) { return handle->id; }
+
 // No modeled process calls flock.
 uint32_t FuseChannel::get_locking_process_id() { return 0; }
 
