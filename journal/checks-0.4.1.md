@@ -100,13 +100,13 @@ The third tester's recorders are among the [unmerged changes](unmerged-changes.m
 - For a few round trips after another mount's truncation within a page, a write by offset through io_uring and `O_RDWR` can give `EINTR`.
 - `sync(2)` with one mapped store has not run on Linux 7.3, which waits for no write-back of a FUSE mount (bug 3461).
 - By the source of Linux 6.1 and 6.12, reading `wchan` takes `exec_update_lock`, and `is_waiting_for_inode_lock` does that under the handlers' lock.
-- Two concurrent `mount` commands beside a container may stack two mounts, and nothing restarts a killed `unmount-hook`.
+- Two concurrent `mount` commands beside a container may stack two mounts, and nothing restarts a killed `unmount-hook` (bugs 3642 and 3643).
 - `getcwd` returns a temporary name within seconds while two mounts rename and exchange directories (compare bug 3403).
 - A refused write that is killed before its REMOVEXATTR leaves `refusal_code` set, so a later truncation with that thread id gets `EINTR`. One seed of an experimental build showed it.
 - By the code, a stalled leader can hand over to a store that 0.4.0 has repaired, while a reference lags only briefly.
-- By the code, the old and the new daemon of one mount point can overwrite each other's `revocations`.
+- By the code, the old and the new daemon of one mount point can overwrite each other's `revocations` (bug 3641).
 - The limits 69, 81, 314, 356, 368, 500 and 651 have no expected failure, and neither have the open bugs 3469 and 3471.
-- By the code, `StoredChangeSet::load_data` aborts the daemon on a read error of the state directory, and can block its event loop on a hung disk.
+- By the code, `StoredChangeSet::load_data` aborts the daemon on a read error of the state directory, and can block its event loop on a hung disk (bug 3640).
 
 ## Testers of the later fixes
 

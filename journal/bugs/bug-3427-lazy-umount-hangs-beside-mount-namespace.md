@@ -23,5 +23,5 @@ That also frees the last user of a detached mount.
 
 ## Cost
 
-One scan of `/proc` for each second of such a wait. `umount -l` still waits for a stopped daemon, and beside another mount's waiting `umount`. If it removes the last mount, it waits for the save as in 0.4.0.
+One scan of `/proc` for each second of such a wait. `umount -l` still waits for a stopped daemon (bug 3644), and beside another mount's waiting `umount`. If it removes the last mount, it waits for the save as in 0.4.0.
 The scan misses a plain `umount` from outside the daemon's PID namespace, which a concurrent lazy one could then release.

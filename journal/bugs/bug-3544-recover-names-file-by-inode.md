@@ -1,6 +1,6 @@
 # Bug 3544: `recover` names a file only as `<inode N>`
 
-Status: fixed while the file is open, and otherwise open.
+Status: fixed.
 
 Found by an independent tester (a model), in 0.4.0.
 
@@ -15,15 +15,11 @@ Those stores are reported after the session has ended, when the client's cache i
 ## Fix
 
 `status` and `recover` replace such a prefix with the path by which the kernel last found the inode. That may be a path from before another mount's rename.
-
-## What remains
-
-The kernel forgets a recalled file at its last `close`, so the report then has the number again. `PageCoherence::report_lost_pages` could pass the path to the
-client, which was not tried.
+The kernel forgets a recalled file at its last `close`, so `PageCoherence::report_lost_pages` keeps that path until `recover`.
 
 ## Tests
 
-`tests/reproducers/mount/recover_names_mapped_file_by_inode.py`, also with `--subdirectory`. With `--closed` it is an expected failure.
+`tests/reproducers/mount/recover_names_mapped_file_by_inode.py`, also with `--subdirectory` and `--closed`.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <chrono>
+#include <string>
 #include <utility>
 
 #include "base/probe.h"
@@ -124,10 +125,14 @@ void SessionSuspender::finish_pass() {
   } else if (loss != SessionLoss::kLock && pass_count_ < kMaxPassCount) {
     start_pass();
   } else if (loss == SessionLoss::kLock || loss == SessionLoss::kPages) {
+    const std::string subject =
+        loss == SessionLoss::kLock
+            ? fmt::format("a file lock on <inode {}>",
+                          gate_.session->locks.list_held_locks().begin()->first.inode_id)
+            : "writable pages";
     finish_suspend(make_error(std::errc::device_or_resource_busy,
                               "the mount is flushed, but keeps session_id={}, which holds {}",
-                              session_id,
-                              loss == SessionLoss::kLock ? "a file lock" : "writable pages"));
+                              session_id, subject));
   } else {
     // The next call would open a new session at once.
     PROBE("client.suspend_keeps_used_session");

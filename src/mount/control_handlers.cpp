@@ -54,19 +54,25 @@ std::filesystem::path expand_symlink(const std::vector<std::string>& names, size
   return path;
 }
 
+constexpr std::string_view kInodePrefix = "<inode ";
+
 // Replaces each prefix "<inode N>" with the path by which the kernel has last found that inode.
 void resolve_inode_prefixes(const std::vector<std::string>& subdirectory_names,
                             fuse::FuseAdapter& adapter, std::vector<std::string>& paths) {
-  constexpr std::string_view kPrefix = "<inode ";
   const std::filesystem::path root_path = absl::StrJoin(subdirectory_names, "/");
   for (std::string& path : paths) {
     const size_t end = path.find('>');
     InodeId inode_id = 0;
-    if (!path.starts_with(kPrefix) || end == std::string::npos ||
-        !absl::SimpleAtoi(path.substr(kPrefix.size(), end - kPrefix.size()), &inode_id)) {
+    if (!path.starts_with(kInodePrefix) || end == std::string::npos ||
+        !absl::SimpleAtoi(path.substr(kInodePrefix.size(), end - kInodePrefix.size()), &inode_id)) {
       continue;
     }
-    if (const auto found_path = adapter.get_coherence().get_inodes().find_path(inode_id)) {
+    std::optional<std::string> found_path =
+        adapter.get_coherence().get_inodes().find_path(inode_id);
+    if (!found_path) {
+      found_path = adapter.get_coherence().get_pages().find_lost_page_path(inode_id);
+    }
+    if (found_path) {
       path = (root_path / (*found_path + path.substr(end + 1))).lexically_normal();
     }
   }
@@ -122,10 +128,21 @@ void handle_recover(const std::vector<std::string>& subdirectory_names, fuse::Fu
   json report = {{"discarded", nullptr}};
   if (auto discarded = adapter.get_client().acknowledge_discarded_epochs()) {
     resolve_inode_prefixes(subdirectory_names, adapter, discarded->paths);
+    adapter.get_coherence().get_pages().clear_lost_page_paths();
     spdlog::info("acknowledged a discard of epoch_count={}", discarded->epoch_count);
     report["discarded"] = encode_discarded_epochs(*discarded, /*includes_paths=*/true);
   }
   on_reply(std::move(report));
+}
+
+// The error of a suspend can end with "<inode N>".
+Error resolve_inode_suffix(fuse::FuseAdapter& adapter, Error error) {
+  if (const size_t offset = error.message.rfind(kInodePrefix); offset != std::string::npos) {
+    std::vector paths{error.message.substr(offset)};
+    resolve_inode_prefixes({}, adapter, paths);
+    error.message = fmt::format("{}{:?}", error.message.substr(0, offset), paths.front());
+  }
+  return error;
 }
 
 void handle_suspend(const client::SuspendOptions& options, fuse::FuseAdapter& adapter,
@@ -134,10 +151,11 @@ void handle_suspend(const client::SuspendOptions& options, fuse::FuseAdapter& ad
     on_reply(make_error(std::errc::operation_not_permitted, "only root may suspend a mount"));
     return;
   }
-  adapter.get_client().suspend_session(options,
-                                       [on_reply = std::move(on_reply)](Result<void> result) {
-                                         on_reply(result.map([] { return json::object(); }));
-                                       });
+  adapter.get_client().suspend_session(
+      options, [&adapter, on_reply = std::move(on_reply)](Result<void> result) {
+        on_reply(result.map([] { return json::object(); })
+                     .map_error(std::bind_front(resolve_inode_suffix, std::ref(adapter))));
+      });
 }
 
 void handle_resume(fuse::FuseAdapter& adapter, const ControlRequest& request,

@@ -7,6 +7,7 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <chrono>
 #include <fstream>
 #include <sstream>
@@ -74,11 +75,30 @@ bool may_have_been_mounted_at(const std::filesystem::path& path,
               : text.error().code == std::errc::no_such_file_or_directory;
 }
 
+// The daemon would wait for its own reply if that path led through its mount.
+Result<std::filesystem::path> resolve_state_path(const std::filesystem::path& path,
+                                                 const std::filesystem::path& mount_path) {
+  std::error_code error;
+  std::filesystem::path resolved_path = weakly_canonical(absolute(path, error), error);
+  if (error) {
+    return make_error(static_cast<std::errc>(error.value()), "cannot open state directory {:?}: {}",
+                      path.string(), error.message());
+  }
+  if (std::ranges::mismatch(mount_path, resolved_path).in1 == mount_path.end()) {
+    return make_error(std::errc::invalid_argument,
+                      "state directory {:?} must be outside mount point {:?}", path.string(),
+                      mount_path.string());
+  }
+  return resolved_path;
+}
+
 }  // namespace
 
-Result<StateDirectory> StateDirectory::open_path(const std::filesystem::path& path,
+Result<StateDirectory> StateDirectory::open_path(const std::filesystem::path& configured_path,
                                                  const std::filesystem::path& mount_path,
                                                  Duration lock_timeout) {
+  ASSIGN_OR_RETURN(const std::filesystem::path path,
+                   resolve_state_path(configured_path, mount_path));
   const auto deadline = std::chrono::steady_clock::now() + lock_timeout;
   Result<StateDirectory> state = lock_directory(path);
   while (is_locked(state) && std::chrono::steady_clock::now() < deadline) {

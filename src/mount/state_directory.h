@@ -17,10 +17,10 @@ class StateDirectory {
   //
   // A daemon keeps running after the unmount of its mount point if a container or a process still
   // uses its file system. If that mount point was `mount_path`, the result is a numbered
-  // subdirectory of `path`.
-  [[nodiscard]] static Result<StateDirectory> open_path(const std::filesystem::path& path,
-                                                        const std::filesystem::path& mount_path,
-                                                        Duration lock_timeout);
+  // subdirectory of `configured_path`, which must be outside that resolved `mount_path`.
+  [[nodiscard]] static Result<StateDirectory> open_path(
+      const std::filesystem::path& configured_path, const std::filesystem::path& mount_path,
+      Duration lock_timeout);
 
   // Call it once the file system is mounted. Logs an error.
   void record_mount_path(const std::filesystem::path& mount_path) const;
@@ -31,7 +31,7 @@ class StateDirectory {
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::filesystem::path get_disk_cache_path() const { return path_ / "disk-cache"; }
-  // The daemons of one mount point share that file, and replace it atomically.
+  // The daemons of one mount point share that file, and merge their ids into it.
   [[nodiscard]] std::filesystem::path get_revocation_path() const {
     return top_path_ / "revocations";
   }
@@ -47,7 +47,7 @@ class StateDirectory {
   void collect_unused_subdirectories() const;
 
   std::filesystem::path path_;
-  std::filesystem::path top_path_;  // The `path` of open_path.
+  std::filesystem::path top_path_;  // The resolved `configured_path` of open_path.
   FileDescriptor lock_;
 };
 

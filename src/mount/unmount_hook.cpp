@@ -67,6 +67,11 @@ Result<std::unique_ptr<UnmountHook>> UnmountHook::start(const fuse::MountLocator
   return hook;
 }
 
+bool UnmountHook::has_exited() const {
+  char byte = 0;
+  return recv(socket_.get(), &byte, 1, MSG_DONTWAIT) == 0;
+}
+
 UnmountHook::~UnmountHook() {
   kill(process_id_, SIGKILL);
   waitpid(process_id_, nullptr, 0);

@@ -1,11 +1,17 @@
 #include "net/revocation_registry.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <cerrno>
 #include <sstream>
+#include <tuple>
 
+#include "base/file_descriptor.h"
 #include "base/unreadable_file.h"
 #include "base/whole_file.h"
 
@@ -23,6 +29,48 @@ std::string encode_revocations(const proto::CredentialRevocations& revocations) 
       fmt::format("{}{}\n", kFormatLine, fmt::join(revocations.credential_ids(), "\n")));
 }
 
+proto::CredentialRevocations decode_revocations(const std::string& text) {
+  proto::CredentialRevocations revocations;
+  std::istringstream stream(text);
+  stream.ignore(kFormatLine.size());
+  for (uint64_t credential_id = 0; stream >> credential_id;) {
+    revocations.add_credential_ids(credential_id);
+  }
+  return revocations;
+}
+
+// Locks the file that `path` names at the return. The result is invalid if that fails.
+FileDescriptor lock_current_file(const std::filesystem::path& path) {
+  if (std::error_code error; !std::filesystem::exists(path, error)) {
+    std::ignore = create_private_file(path, encode_revocations({}));
+  }
+  while (true) {
+    FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    struct stat locked{};
+    struct stat current{};
+    if (TEMP_FAILURE_RETRY(flock(file.get(), LOCK_EX)) != 0 || fstat(file.get(), &locked) != 0 ||
+        stat(path.c_str(), &current) != 0) {
+      return {};
+    }
+    if (locked.st_ino == current.st_ino) {
+      return file;
+    }
+  }
+}
+
+// Keeps the ids that another process has stored. A remount can leave two daemons with one file.
+Result<void> merge_into_file(const std::filesystem::path& path,
+                             proto::CredentialRevocations revocations) {
+  const FileDescriptor lock = lock_current_file(path);
+  const std::string text = read_whole_file(path).value_or("");
+  if (const auto stored = decode_revocations(text); text == encode_revocations(stored)) {
+    std::set<uint64_t> ids(stored.credential_ids().begin(), stored.credential_ids().end());
+    ids.insert(revocations.credential_ids().begin(), revocations.credential_ids().end());
+    revocations.mutable_credential_ids()->Assign(ids.begin(), ids.end());
+  }
+  return replace_file(path, encode_revocations(revocations));
+}
+
 }  // namespace
 
 Result<void> RevocationRegistry::use_file(const std::filesystem::path& path) {
@@ -30,11 +78,7 @@ Result<void> RevocationRegistry::use_file(const std::filesystem::path& path) {
   bool is_damaged = false;
   if (std::error_code error; std::filesystem::exists(path, error)) {
     ASSIGN_OR_RETURN(const std::string text, read_checksummed_file(path));
-    std::istringstream stream(text);
-    stream.ignore(kFormatLine.size());
-    for (uint64_t credential_id = 0; stream >> credential_id;) {
-      revocations.add_credential_ids(credential_id);
-    }
+    revocations = decode_revocations(text);
     is_damaged = text != append_checksum(text.substr(0, text.rfind("checksum ")));
     if (is_damaged) {
       spdlog::error(
@@ -89,7 +133,7 @@ Result<void> RevocationRegistry::store_revocations() {
   if (path_.empty() || revocations.credential_ids_size() == stored_count_) {
     return {};
   }
-  if (Result<void> result = replace_file(path_, encode_revocations(revocations)); !result) {
+  if (Result<void> result = merge_into_file(path_, revocations); !result) {
     spdlog::error("cannot store the revocations: {}", result.error().message);
     return result;
   }

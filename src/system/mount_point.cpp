@@ -3,15 +3,42 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
+#include <thread>
 #include <vector>
+
+#include "base/file_descriptor.h"
 
 namespace epochfs::system {
 namespace {
+
+constexpr auto kMountLockTimeout = std::chrono::seconds(10);
+constexpr auto kMountLockRetryInterval = std::chrono::milliseconds(10);
+
+// An abstract socket name needs no writable directory, and opening the mount point could start an
+// automount. Any user can bind that name, so the wait has a timeout.
+FileDescriptor lock_mount_point(const std::filesystem::path& path) {
+  FileDescriptor lock(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(&address.sun_path[1], "epochfs-mount-{:016x}", std::filesystem::hash_value(path));
+  const auto deadline = std::chrono::steady_clock::now() + kMountLockTimeout;
+  while (bind(lock.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 &&
+         errno == EADDRINUSE && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kMountLockRetryInterval);
+  }
+  return lock;
+}
+
+tl::unexpected<Error> make_mounted_error(const std::filesystem::path& path) {
+  return make_error(std::errc::device_or_resource_busy, "{:?} is already mounted", path.string());
+}
 
 const MountEntry* find_mount_at(const std::vector<MountEntry>& table,
                                 const std::filesystem::path& path) {
@@ -78,8 +105,7 @@ Result<std::filesystem::path> prepare_mount_point(
   ASSIGN_OR_RETURN(std::filesystem::path resolved, resolve_path(table, path));
   if (const MountEntry* mount = find_mount_at(table, resolved)) {
     if (has_daemon(*mount) || !is_connection_aborted(*mount)) {
-      return make_error(std::errc::device_or_resource_busy, "{:?} is already mounted",
-                        path.string());
+      return make_mounted_error(path);
     }
     spdlog::info("removing the dead mount on path={:?}", resolved.string());
     RETURN_IF_ERROR(detach_mount(resolved));
@@ -89,6 +115,13 @@ Result<std::filesystem::path> prepare_mount_point(
                       path.string());
   }
   return resolved;
+}
+
+Result<void> mount_exclusively(const std::filesystem::path& resolved_path,
+                               const std::function<Result<void>()>& mount) {
+  const FileDescriptor lock = lock_mount_point(resolved_path);
+  ASSIGN_OR_RETURN(const bool has_mount, is_mounted(resolved_path));
+  return has_mount ? make_mounted_error(resolved_path) : mount();
 }
 
 }  // namespace epochfs::system

@@ -24,4 +24,9 @@ namespace epochfs::system {
 [[nodiscard]] Result<std::filesystem::path> prepare_mount_point(
     const std::filesystem::path& path, const std::function<bool(const MountEntry&)>& has_daemon);
 
+// Calls `mount`, unless an epochfs mount is on `resolved_path`. Concurrent calls for that path in
+// one network namespace run one at a time.
+[[nodiscard]] Result<void> mount_exclusively(const std::filesystem::path& resolved_path,
+                                             const std::function<Result<void>()>& mount);
+
 }  // namespace epochfs::system

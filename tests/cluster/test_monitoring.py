@@ -175,9 +175,10 @@ def test_other_paths_are_not_found(shared_cluster):
 
 def test_configured_metrics_address_must_be_free(shared_cluster, tmp_path):
     address = get_metrics_address(shared_cluster, "server-0")
+    (mount := tmp_path / "mount").mkdir()
 
     result = run_epochfs(
-        *("mount", tmp_path, "--server", address, "--metrics", address, "-o", "sync=ignore"),
+        *("mount", mount, "--server", address, "--metrics", address, "-o", "sync=ignore"),
         *("--credential", shared_cluster.directory / "credentials/admin.pem"),
         *("--state-directory", tmp_path / "state", "--log-format", "json"),
         check=False,

@@ -2,7 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+#include <thread>
+#include <vector>
+
 #include "base/whole_file.h"
+#include "net/revocation_registry.h"
 #include "support/temporary_directory.h"
 
 namespace epochfs::mount {
@@ -30,6 +35,19 @@ TEST_F(StateDirectoryTest, AdmitsOneMount) {
   EXPECT_EQ(open_directory().error().code, std::errc::device_or_resource_busy);
 }
 
+TEST_F(StateDirectoryTest, RefusesAPathWithinTheMountPoint) {
+  std::filesystem::create_directories(path / "mnt");
+  std::filesystem::create_directory_symlink("mnt", path / "link");
+  for (const char* name : {"mnt", "mnt/", "mnt/state", "link/state"}) {
+    const Result<StateDirectory> state = StateDirectory::open_path(path / name, path / "mnt", {});
+    ASSERT_FALSE(state) << name;
+    EXPECT_EQ(state.error().code, std::errc::invalid_argument) << name;
+  }
+  EXPECT_TRUE(is_empty(path / "mnt"));
+  EXPECT_EQ(StateDirectory::open_path(path / "mnt/../mnt-state", path / "mnt", {})->get_path(),
+            path / "mnt-state");
+}
+
 TEST_F(StateDirectoryTest, RefusesAnotherMountPoint) {
   const Result<StateDirectory> first = open_directory();
   first->record_mount_path("/mnt");
@@ -51,6 +69,32 @@ TEST_F(StateDirectoryTest, SharesOnlyRevocationsWithLaterMountsOfItsMountPoint) 
   second->record_mount_path("/mnt");
   std::filesystem::remove(path / "mount-path");  // As with a daemon of release 0.4.0.
   EXPECT_EQ(open_directory()->get_path(), path / "remount-2");
+}
+
+TEST_F(StateDirectoryTest, KeepsTheRevocationsOfConcurrentDaemons) {
+  constexpr int kDaemonCount = 4;
+  constexpr int kIdCount = 3;
+  const std::filesystem::path file_path = open_directory()->get_revocation_path();
+  std::array<net::RevocationRegistry, kDaemonCount> registries;
+  for (net::RevocationRegistry& registry : registries) {
+    ASSERT_TRUE(registry.use_file(file_path));
+  }
+  std::vector<std::jthread> threads;
+  threads.reserve(kDaemonCount);
+  for (int index = 0; index < kDaemonCount; ++index) {
+    threads.emplace_back([&registry = registries.at(index), first_id = 1 + (index * kIdCount)] {
+      for (int credential_id = first_id; credential_id < first_id + kIdCount; ++credential_id) {
+        proto::CredentialRevocations revocations;
+        revocations.add_credential_ids(credential_id);
+        registry.add_revocations(revocations);
+        EXPECT_TRUE(registry.store_revocations());
+      }
+    });
+  }
+  threads.clear();
+  net::RevocationRegistry restarted;
+  ASSERT_TRUE(restarted.use_file(file_path));
+  EXPECT_EQ(restarted.list_revocations().credential_ids_size(), kDaemonCount * kIdCount);
 }
 
 TEST_F(StateDirectoryTest, RemovesTheCachesOfEndedRemounts) {

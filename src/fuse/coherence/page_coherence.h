@@ -50,6 +50,9 @@ class PageCoherence : CoherenceContext {
   void lose_reservation(InodeId inode_id);
   void watch_truncation(const RequestPointer& request, uint64_t previous_job_id = 0);
   void report_lost_pages(InodeId inode_id, std::optional<Error> error);
+  // Returns the result of InodeTable::find_path at the last report of the file's lost pages.
+  [[nodiscard]] std::optional<std::string> find_lost_page_path(InodeId inode_id) const;
+  void clear_lost_page_paths() { lost_page_paths_.clear(); }
   // A page job that has reached a page of `request` would wait for as long as that is held.
   void replace_blocked_job(const Request& request);
   // Drops the pages that the answer to `request` makes wrong, and continues the job of its file.
@@ -167,6 +170,7 @@ class PageCoherence : CoherenceContext {
   uint64_t unreserved_fill_bytes_ = 0;
   absl::btree_multiset<InodeId> discarding_ids_;  // One for each running discard_pages.
   std::map<InodeId, PageDrop> page_drops_;
+  std::map<InodeId, std::string> lost_page_paths_;
 };
 
 }  // namespace epochfs::fuse
