@@ -10,7 +10,19 @@ With 8,000 files open through `O_RDWR`, a long cut or a suspend takes the daemon
 
 ## Cause
 
-By the code, `OpenFileLeaser` keeps 1,024 requests in flight whatever the budget, and does not bound its updates. No fix was tried yet.
+By the code, `OpenFileLeaser` keeps 1,024 requests in flight whatever the budget, and does not bound its updates. That explains only a part.
+
+## Attempts
+
+Each was built alone and undone. The script allows 80 MiB, and its control peaks at 57 MiB.
+
+| Change | Peak with `--suspend` | With `--attributes` |
+|---|---|---|
+| None | 91 MiB | About 150 MiB |
+| 256 updates at a time | 87 to 88 MiB | 155 MiB |
+| 64 requests in flight | 84 MiB | 153 MiB |
+
+Fewer requests would also outlast the 2 s for which calls wait for these updates, at a round trip of 30 ms.
 
 ## Tests
 

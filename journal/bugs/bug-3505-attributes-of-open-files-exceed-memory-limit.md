@@ -10,7 +10,7 @@ Found by an independent tester (a model), in the fix of [bug 3087](bug-3087-open
 
 ## Cause
 
-The limit counts open files, not their bytes. Probably the page reservation keeps each cached object. No fix was tried yet.
+The limit counts open files, not their bytes. By the code, `MemoryGovernor` evicts no object with a page reservation, and its access record holds the attributes. No fix was tried yet.
 
 ## Tests
 
