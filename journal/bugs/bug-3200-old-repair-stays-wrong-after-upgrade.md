@@ -1,6 +1,6 @@
 # Bug 3200: a store that 0.4.0 has repaired wrongly stays wrong
 
-Status: fixed, as far as the error can be detected.
+Status: fixed for the repaired store itself. Its copies are the open bug 3683.
 
 Found by a reviewer (a model), as a consequence of bugs 3001 and 3002.
 
@@ -24,9 +24,7 @@ The replacement does not compare the stores first, so it also copies a shard tha
 
 ## What remains
 
-- A copy of a wrong store has no mark. `fsck` finds it, and the operator replaces it. So does a repaired store whose leader is a copy.
-- An error that a wrong leader has written to all replicas cannot be detected: the replicas agree, and the log is compacted.
-- Release 0.3.0 copies into the existing database, so its copy of a wrong store of 0.4.0 counts as never copied.
+See [bug 3683](bug-3683-copy-of-a-wrong-store-stays-wrong.md).
 
 ## Tests
 

@@ -38,4 +38,5 @@ One more restart. An edge reads an unreadable log every 256 s until `damaged/` i
 
 ## Review
 
-By the code, a replacement log that had only hard states counted as complete after a second crash, so the retired log was abandoned. A complete log now needs an entry. No test covers that schedule.
+By the code, a replacement log that had only hard states counted as complete after a second crash, so the retired log was abandoned. A complete log now needs an entry.
+`RaftLogTest.SuffixWithOnlyHardStatesIsIncomplete` fails without that condition. Bug 3680 is a variant.

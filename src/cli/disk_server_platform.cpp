@@ -101,12 +101,7 @@ Result<server::ServerPlatform::Storage> DiskServerPlatform::open_storage(
                                    *daemon_.disk_monitor] { return disk.check_space_shortage(); },
       .on_disk_full = [&disk = *daemon_.disk_monitor] { disk.wait_for_space(); },
       .on_damage = restart_process,
-      .is_log_complete =
-          [](storage::AppendLog& records) {
-            const raft::RaftLog log(records, /*cache_limit_bytes=*/0);
-            return log.get_last_index() != 0 && log.is_base_known() &&
-                   log.get_hard_state().is_complete();
-          }};
+      .is_log_complete = raft::is_log_complete};
   ASSIGN_OR_RETURN(std::unique_ptr<storage::StorageDirectory> directory,
                    storage::open_storage_directory(get_runtime(options.shard_id), storage_options));
   RETURN_IF_ERROR(config::store_replica_map(storage_options.path, options.cluster_map));

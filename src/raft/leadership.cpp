@@ -204,7 +204,8 @@ std::optional<ServerId> Leadership::find_successor() const {
   // A new leader serves only once it has applied the whole log. While all stores lag, only a
   // shutdown justifies that wait.
   const Progress& progress = recent_progress_.front();
-  std::optional<ServerId> impaired_id;
+  std::optional<ServerId> damaged_id;
+  std::optional<ServerId> old_repair_id;
   for (const ServerId member_id : list_caught_up_member_ids(
            context_.is_shutting_down() ? progress.applied_index : progress.commit_index)) {
     const auto follower = followers_.find(member_id);
@@ -218,14 +219,26 @@ std::optional<ServerId> Leadership::find_successor() const {
     if (!follower->second.is_stopping()) {
       return member_id;
     }
-    if (const auto& health = follower->second.get_store_health();
-        health && (health->damaged_interval_count() != 0 ||
-                   health->origin() == proto::STORE_ORIGIN_OLD_REPAIR)) {
-      impaired_id = impaired_id.value_or(member_id);
+    const std::optional<proto::StoreHealth>& health = follower->second.get_store_health();
+    if (health && health->origin() == proto::STORE_ORIGIN_OLD_REPAIR) {
+      old_repair_id = old_repair_id.value_or(member_id);
+    } else if (health && health->damaged_interval_count() != 0) {
+      damaged_id = damaged_id.value_or(member_id);
     }
   }
-  // An impaired store serves most keys, and a stalled disk serves none.
+  // An impaired store serves most keys, and a stalled disk serves none. Only an old repair can
+  // return wrong values.
+  const std::optional<ServerId> impaired_id = damaged_id ? damaged_id : old_repair_id;
   return context_.has_stalled_disk() ? impaired_id : std::nullopt;
+}
+
+bool Leadership::has_possible_successor() const {
+  return std::ranges::any_of(followers_, [this](const auto& element) {
+    const auto& [follower_id, follower] = element;
+    return context_.counts_in_quorum(context_.get_membership(), follower_id) &&
+           follower.is_responsive() && !follower.is_stopping() &&
+           !follower.get_minimum_snapshot_index();
+  });
 }
 
 bool Leadership::removes_repair_source(const proto::ShardMembership& next) const {

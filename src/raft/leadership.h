@@ -39,6 +39,8 @@ class Leadership {
   [[nodiscard]] bool is_transferring() const {
     return transfer_.get_active_successor_id().has_value();
   }
+  // Whether an unimpaired voter answers, and can catch up from the log.
+  [[nodiscard]] bool has_possible_successor() const;
   [[nodiscard]] bool has_committed_in_term() const;
   [[nodiscard]] bool has_responsive_quorum() const;
   [[nodiscard]] std::vector<ServerId> get_healthy_member_ids() const;

@@ -41,12 +41,15 @@ void RaftLog::replay_record(storage::AppendLog::Position record_position,
     }
     discard_entries_after(record.index() - 1);
     add_slot(record_position, std::move(*record.mutable_entry()));
+    is_end_lost_ = false;
     return;
   }
   hard_state_ = record.hard_state();
   const LogPosition base = decode_log_position(record.base_position());
   if (record.discards_all_entries() || (record.has_base_position() && base.index >= base_.index)) {
-    move_base(base, record.discards_all_entries() || base.index > get_last_index());
+    // The entries that this compaction kept preceded its record.
+    is_end_lost_ = !record.discards_all_entries() && base.index > get_last_index();
+    move_base(base, record.discards_all_entries() || is_end_lost_);
   }
 }
 
@@ -125,9 +128,10 @@ void RaftLog::set_base_position(LogPosition position) {
   proto::RaftLogRecord record;
   *record.mutable_hard_state() = hard_state_;
   *record.mutable_base_position() = encode_log_position(position);
-  record.set_discards_all_entries(!contains_position(position));
+  const bool is_contained = contains_position(position);
+  record.set_discards_all_entries(!is_contained || position.index == get_last_index());
   const storage::AppendLog::Position record_position = append_record(record);
-  move_base(position, record.discards_all_entries());
+  move_base(position, !is_contained);
   trim_position_ = slots_.empty() ? record_position : slots_.front().record_position;
 }
 
@@ -213,6 +217,11 @@ void RaftLog::move_base(LogPosition position, bool discards_all_entries) {
                  slots_.begin() + static_cast<std::ptrdiff_t>(position.index - base_.index));
   }
   base_ = position;
+}
+
+bool is_log_complete(storage::AppendLog& records) {
+  const RaftLog log(records, /*cache_limit_bytes=*/0);
+  return log.is_end_known() && log.is_base_known() && log.get_hard_state().is_complete();
 }
 
 }  // namespace epochfs::raft

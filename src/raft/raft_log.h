@@ -30,6 +30,8 @@ class RaftLog {
   [[nodiscard]] LogPosition get_base_position() const { return base_; }
   // False if records were lost from the front, so that the replay found no term for the base.
   [[nodiscard]] bool is_base_known() const { return base_.index == 0 || base_.term != 0; }
+  // False for an empty log, and if the replay found none of the entries that followed the base.
+  [[nodiscard]] bool is_end_known() const { return get_last_index() != 0 && !is_end_lost_; }
   [[nodiscard]] uint64_t get_last_index() const { return base_.index + slots_.size(); }
   [[nodiscard]] LogPosition get_last_position() const { return get_position(get_last_index()); }
   // `index` is between the base index and the last index.
@@ -93,6 +95,7 @@ class RaftLog {
   proto::RaftHardState hard_state_;
   LogPosition base_;
   uint64_t base_offset_ = 0;
+  bool is_end_lost_ = false;  // At the time of the replay.
   std::deque<Slot> slots_;
   std::map<uint64_t, proto::ShardMembership> memberships_;
   std::deque<proto::RaftEntry> cached_entries_;  // Those of the last slots.
@@ -102,5 +105,9 @@ class RaftLog {
   std::deque<SyncPoint> pending_syncs_;
   SyncPoint durable_;
 };
+
+// Whether `records` hold a log that has lost no entry. The suffix of a damaged log may still have a
+// hard state that claims so.
+[[nodiscard]] bool is_log_complete(storage::AppendLog& records);
 
 }  // namespace epochfs::raft

@@ -93,10 +93,15 @@ void Recovery::answer_request(ServerId peer_id, const proto::RaftStatusRequest& 
   const RaftLog& log = context_.get_log();
   proto::RaftStatusReply& reply = *context_.add_message(peer_id).mutable_status_reply();
   reply.set_round_id(request.round_id());
-  // Nobody may wait for the log of a follower without a store. Either it counts as a lost disk, or
-  // it lacks a committed entry, whose holders report a higher position.
+  // Only a member that has lost entries may wait for the log of a follower without a store. For the
+  // others it counts as a lost disk, or lacks a committed entry, whose holders report a higher
+  // position.
   if (context_.has_usable_store() || leadership != nullptr) {
     *reply.mutable_last_position() = encode_log_position(log.get_last_position());
+  }
+  if (!context_.has_usable_store()) {
+    *reply.mutable_storeless_last_position() = encode_log_position(log.get_last_position());
+    reply.set_storeless_base_index(log.get_base_position().index);
   }
   *reply.mutable_committed_membership() = context_.get_committed_membership();
   if (context_.has_pending_membership()) {
@@ -128,14 +133,17 @@ void Recovery::receive_reply(ServerId peer_id, uint64_t term, const proto::RaftS
   }
   const bool is_peer_old =
       !reply.is_verified() && reply.sender_incarnation() < context_.get_peer_incarnation(peer_id);
-  replies_[peer_id] = {.term = term,
-                       .last_position = decode_log_position(reply.last_position()),
-                       .pending_membership = reply.pending_membership(),
-                       .has_committed_in_term = reply.has_committed_in_term(),
-                       .is_verified = reply.is_verified(),
-                       .is_complete = reply.is_complete() && !is_peer_old,
-                       .has_group_existed = reply.has_group_existed(),
-                       .has_lost_entries = reply.has_lost_entries()};
+  replies_[peer_id] = {
+      .term = term,
+      .last_position = decode_log_position(reply.last_position()),
+      .storeless_last_position = decode_log_position(reply.storeless_last_position()),
+      .storeless_base_index = reply.storeless_base_index(),
+      .pending_membership = reply.pending_membership(),
+      .has_committed_in_term = reply.has_committed_in_term(),
+      .is_verified = reply.is_verified(),
+      .is_complete = reply.is_complete() && !is_peer_old,
+      .has_group_existed = reply.has_group_existed(),
+      .has_lost_entries = reply.has_lost_entries()};
   evaluate_replies();
 }
 
@@ -175,14 +183,29 @@ void Recovery::evaluate_replies() {
     return;
   }
   LogPosition position;
+  LogPosition storeless_position;
+  uint64_t storeless_base_index = 0;
+  uint64_t usable_index = context_.get_log().get_last_index();
   for (const auto& [peer_id, status] : replies_) {
-    if (may_lead(peer_id, status)) {
-      position = std::max(position, status.last_position);
+    if (!may_lead(peer_id, status)) {
+      continue;
+    }
+    position = std::max(position, status.last_position);
+    if (status.storeless_last_position.index == 0) {
+      usable_index = std::max(usable_index, status.last_position.index);
+    }
+    // The log of a peer without a store may have the only other copy of the entries that this
+    // member has lost.
+    if (has_lost_entries() && status.storeless_last_position > storeless_position) {
+      storeless_position = status.storeless_last_position;
+      storeless_base_index = status.storeless_base_index;
     }
   }
+  const bool has_gap = storeless_base_index > usable_index;
   const bool has_data = position.index != 0 ||
                         (context_.has_usable_store() && context_.get_log().get_last_index() != 0);
-  if (const char* reason = has_current_leader_replied() ? nullptr : find_data_loss(has_data)) {
+  if (const char* reason =
+          has_current_leader_replied() ? nullptr : find_data_loss(has_data, has_gap)) {
     // Early replies of a round may precede the first election of a new group.
     if (round_tick_count_ == kRoundTicks - 1 && !std::exchange(has_logged_data_loss_, true)) {
       PROBE("raft.data_loss_refused");
@@ -197,7 +220,7 @@ void Recovery::evaluate_replies() {
     return;
   }
   is_vote_indispensable_ = have_all_replied && !has_complete_quorum();
-  adopt_evidence(get_highest_term(), position);
+  adopt_evidence(get_highest_term(), std::max(position, storeless_position));
 }
 
 bool Recovery::has_group_existed() const {
@@ -211,11 +234,14 @@ bool Recovery::has_lost_entries() const {
          context_.get_log().get_hard_state().has_lost_entries();
 }
 
-const char* Recovery::find_data_loss(bool has_data) const {
+const char* Recovery::find_data_loss(bool has_data, bool has_gap) const {
   if (!has_data && (has_group_existed() || std::ranges::any_of(replies_, [](const auto& reply) {
                       return reply.second.has_group_existed;
                     }))) {
     return "it has existed before and no replica has a usable store";
+  }
+  if (has_gap) {
+    return "this replica has lost log entries to damage that no usable store has";
   }
   const bool has_majority_lost_entries =
       has_present_majority(context_.get_membership(), [this](ServerId voter_id) {

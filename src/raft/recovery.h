@@ -30,7 +30,8 @@ namespace epochfs::raft {
 // log holds. A new learner starts like any empty member, because it may have been a voter before.
 //
 // Rule 1 does not apply if it would restart a group without its data, or if a majority has lost
-// entries that its retired logs may still hold. The member then waits for the operator.
+// entries that its retired logs may still hold. The member then waits for the operator. A member
+// that has lost entries also requires the position of each peer without a store.
 //
 // No committed entry is lost while the members with an empty, old or lost disk are a minority.
 class Recovery {
@@ -60,6 +61,8 @@ class Recovery {
   struct PeerStatus {
     uint64_t term = 0;
     LogPosition last_position;
+    LogPosition storeless_last_position;
+    uint64_t storeless_base_index = 0;
     proto::ShardMembership pending_membership;  // Of version 0 if there is none.
     bool has_committed_in_term = false;  // It leads `term`, and has committed an entry in it.
     bool is_verified = false;
@@ -78,8 +81,9 @@ class Recovery {
   [[nodiscard]] bool has_group_existed() const;
   [[nodiscard]] bool has_lost_entries() const;
   // Returns why the group must not continue from its best log, or null. `has_data` is whether any
-  // member has both a log and a store.
-  [[nodiscard]] const char* find_data_loss(bool has_data) const;
+  // member has both a log and a store. `has_gap` is whether this member has lost entries, and the
+  // log of a peer without a store begins after the end of all others.
+  [[nodiscard]] const char* find_data_loss(bool has_data, bool has_gap) const;
   [[nodiscard]] uint64_t get_highest_term() const;
   // The memberships under which a quorum may have formed last.
   [[nodiscard]] std::vector<const proto::ShardMembership*> list_possible_memberships() const;

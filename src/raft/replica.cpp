@@ -328,11 +328,19 @@ class RaftReplica final : public Replica {
     schedule_processing();
   }
 
+  // A store with an old repair may lack records. Its member leads only to pass its log on, unless
+  // no other member can take over.
+  [[nodiscard]] bool may_begin_serving(const Leadership& leadership) {
+    const storage::DamageRegistry& damage = store_.get_damage();
+    return !damage.lacks_required_key() && (damage.get_origin() != proto::STORE_ORIGIN_OLD_REPAIR ||
+                                            !leadership.has_possible_successor());
+  }
+
   void report_progress() {
     const Leadership* leadership = core_.get_leadership();
     const LogPosition applied = context_.get_applied_position();
     if (leadership == nullptr || applied.term != context_.get_term() ||
-        (!is_serving_ && store_.get_damage().lacks_required_key())) {
+        (!is_serving_ && !may_begin_serving(*leadership))) {
       return;
     }
     if (!std::exchange(is_serving_, true)) {

@@ -28,7 +28,7 @@ ReplicatedStore::ReplicatedStore(Runtime& runtime, RaftContext& context,
   const std::optional<LogPosition> position =
       store.read_value(kStoreRecordKey) ? load_store_record(store) : std::nullopt;
   if (context.get_options().has_retired_files &&
-      (log.get_last_index() == 0 ||
+      (!log.is_end_known() ||
        (!log.is_base_known() && !log.contains_position(position.value_or(LogPosition{}))))) {
     log.mark_entries_lost();
   }

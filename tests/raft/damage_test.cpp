@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/probe.h"
@@ -154,6 +155,20 @@ TEST_F(RaftDamage, StoreWithAnOldRepairIsReplacedOnlyFromOneThatWasNeverCopied) 
   EXPECT_TRUE(group.wait_for_convergence());
 }
 
+TEST_F(RaftDamage, CopyOfAStoreWithAnOldRepairIsReplaced) {
+  proto::WriteBatch erasure;
+  erasure.add_writes()->set_key(keys[0]);
+  for (const ServerId member_id : {1, 2}) {
+    group.get_store(member_id).apply_batch(erasure);
+  }
+  group.get_store(1).get_damage().set_origin(proto::STORE_ORIGIN_OLD_REPAIR);
+  group.get_store(2).get_damage().set_origin(proto::STORE_ORIGIN_UNKNOWN);
+  group.get_world().run_for(2min);
+  EXPECT_TRUE(group.get_store(1).get_value(keys[0]));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(group.get_store(2).get_value(keys[0])) << "bug 3683",
+                          "bug 3683");
+}
+
 TEST_F(RaftDamage, LeaderWithAnOldRepairOverwritesNoReference) {
   group.isolate_members({1});
   ASSERT_TRUE(group.commit_batches(100, 1000));
@@ -202,6 +217,57 @@ TEST_F(RaftDamage, LeaderWithAStalledStoreHandsOverToAnImpairedMember) {
   group.get_world().run_for(1min);
   EXPECT_FALSE(group.is_serving(0));
   EXPECT_TRUE(group.commit_batches(1));
+}
+
+TEST_F(RaftDamage, ElectedOldRepairOnlyPassesItsLogToAReference) {
+  group.get_store(0).get_damage().set_origin(proto::STORE_ORIGIN_UNKNOWN);
+  group.get_store(1).get_damage().set_origin(proto::STORE_ORIGIN_OLD_REPAIR);
+  group.isolate_members({2});
+  ASSERT_TRUE(group.commit_batches(1));
+  group.crash_member(0);
+  group.isolate_members({});
+  EXPECT_EQ(group.wait_for_leader(), 2);
+}
+
+// The disk of the leader, member 0, stalls. Member 1 has an old repair.
+class RaftDamageBesideStalledLeader : public RaftDamage {
+ protected:
+  void SetUp() override {
+    RaftDamage::SetUp();
+    group.get_store(0).get_damage().set_origin(proto::STORE_ORIGIN_UNKNOWN);
+    group.get_store(1).get_damage().set_origin(proto::STORE_ORIGIN_OLD_REPAIR);
+    group.get_process(0).stall_background_work(1h);
+    group.propose_batch(0, 10);
+  }
+
+  [[nodiscard]] std::optional<ServerId> wait_for_successor() {
+    EXPECT_TRUE(group.get_world().run_until([&] { return group.find_leader().value_or(0) != 0; }));
+    return group.find_leader();
+  }
+};
+
+TEST_F(RaftDamageBesideStalledLeader, LaggingReferencePrecedesAnOldRepair) {
+  group.get_world().run_for(6s);
+  group.get_process(2).stall_background_work(8s);
+  group.propose_batch(0, 10);
+  EXPECT_EQ(wait_for_successor(), 2);
+}
+
+TEST_F(RaftDamageBesideStalledLeader, DamagedReferencePrecedesAnOldRepair) {
+  group.get_store(2).get_damage().require_replacement();
+  EXPECT_EQ(wait_for_successor(), 2);
+}
+
+TEST_F(RaftDamageBesideStalledLeader, OldRepairLeadsIfTheReferenceHasStalledToo) {
+  group.get_world().run_for(6s);
+  group.get_process(2).stall_background_work(1h);
+  group.propose_batch(0, 10);
+  EXPECT_EQ(wait_for_successor(), 1);
+}
+
+TEST_F(RaftDamageBesideStalledLeader, OldRepairLeadsIfTheReferenceIsDown) {
+  group.crash_member(2);
+  EXPECT_EQ(wait_for_successor(), 1);
 }
 
 TEST_F(RaftDamage, StoreIsNotReplacedWhileTheMajorityNeedsIt) {

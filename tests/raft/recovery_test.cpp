@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/probe.h"
+#include "raft/log_suffix.h"
 #include "raft/replica_group.h"
 
 namespace epochfs::raft {
@@ -383,6 +384,78 @@ TEST(RaftRecovery, MajorityThatLostItsLogsWaitsUntilTheRetiredFilesAreRemoved) {
   ASSERT_TRUE(group.commit_batches(1));
   ASSERT_TRUE(group.wait_for_convergence());
   EXPECT_EQ(group.get_batch_number(0), 4);
+}
+
+// Member 2 is far behind. Member 0 loses its log, and member 1 its store.
+class RaftRecoveryWithoutALogAndAStore : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(group.wait_for_convergence());
+    group.crash_member(2);
+    ASSERT_TRUE(group.commit_batches(50, 1000));
+    group.get_world().run_for(1s);
+    group.get_store(0).flush_batches();
+    flushed_store = group.copy_disk(0).store;
+  }
+
+  // Returns the intact disk of member 0.
+  ReplicaDisk restart_members() {
+    group.get_world().run_for(1s);
+    std::vector<ReplicaDisk> disks;
+    restart_with_damage(group, 2, [&](ReplicaDisk& disk) {
+      disks.push_back(disk);
+      if (disks.size() == 1) {
+        disk.log = {};
+        disk.store = flushed_store;
+      } else {
+        disk.store = {};
+      }
+    });
+    return disks[0];
+  }
+
+  uint64_t participation_count = 0;
+  ReplicaGroup group{{.replica = [this] {
+    ReplicaOptions options = make_small_replica_options();
+    options.on_participation = [this] { ++participation_count; };
+    return options;
+  }()}};
+  MemoryStoreDisk flushed_store;
+};
+
+TEST_F(RaftRecoveryWithoutALogAndAStore, RemainingStoreCatchesUpFromTheRemainingLog) {
+  ASSERT_TRUE(group.commit_batches(2));
+  restart_members();
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(0), 52);
+}
+
+TEST_F(RaftRecoveryWithoutALogAndAStore, RetiredLogIsKeptIfTheRemainingLogContinuesNoStore) {
+  ASSERT_TRUE(group.commit_batches(50, 1000));
+  participation_count = 0;
+  const ReplicaDisk intact_disk = restart_members();
+  EXPECT_FALSE(group.wait_for_leader());
+  EXPECT_EQ(participation_count, 2);
+
+  group.crash_member(0);
+  group.replace_disk(0, intact_disk);
+  group.start_member(0);
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(0), 100);
+}
+
+// The damage hits the last entry of each log, and only the record of a later compaction follows it.
+TEST(RaftRecovery, MajorityThatLostTheEntriesAfterItsBaseElectsNoLeader) {
+  ReplicaGroup group({.replica = make_small_replica_options()});
+  const uint64_t compaction_count = get_probe_counter("raft.log_compacted");
+  while (get_probe_counter("raft.log_compacted") == compaction_count) {
+    ASSERT_TRUE(group.commit_batches(1, 1000));
+    group.get_world().run_for(1s);
+  }
+  restart_with_damage(group, 3, [&](ReplicaDisk& disk) {
+    disk.log = copy_records_after_last_entry(group.get_process(0), disk.log);
+  });
+  EXPECT_FALSE(group.wait_for_leader());
 }
 
 // One old disk and one member that is wrongly declared lost are a majority of three.
