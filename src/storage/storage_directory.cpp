@@ -24,7 +24,7 @@ using Path = std::filesystem::path;
 
 constexpr uint32_t kFormatVersion = 1;
 
-// In the storage directory. Renaming a subdirectory creates or retires all files at once.
+// In the storage directory. Renaming a subdirectory creates all files at once.
 constexpr std::string_view kCurrentName = "current";
 constexpr std::string_view kNewName = "new";
 // In each of these subdirectories.
@@ -33,6 +33,8 @@ constexpr std::string_view kLogName = "log";
 constexpr std::string_view kStoreName = "store";
 // See retired_files.h.
 constexpr std::string_view kRetiredLogName = "retired-log";
+// Of an edge, whose link to its earliest retired log never ends if that log stays damaged.
+constexpr std::string_view kLatestRetiredLogName = "latest-retired-log";
 constexpr std::string_view kRetiredStoreName = "retired-store";
 
 // The interval between two reads of retired files doubles up to this many times the first.
@@ -64,18 +66,14 @@ Result<void> replace_unreadable_file(const Path& path, std::string_view content)
 
 Result<void> verify_format(const Path& path, std::string_view expected_description) {
   const Result<std::string> content = read_file_with_retries(path);
+  if (!content && content.error().code != kDamageErrorCode &&
+      content.error().code != std::errc::no_such_file_or_directory) {
+    return tl::unexpected(content.error());
+  }
+  const std::string description = content ? content->substr(0, content->find('\n')) : "";
   // The segments and the tables have versions of their own.
-  if (!content && content.error().code == kDamageErrorCode) {
+  if (!content || *content != encode_format_file(description)) {
     return replace_unreadable_file(path, encode_format_file(expected_description));
-  }
-  if (!content) {
-    const bool is_missing = content.error().code == std::errc::no_such_file_or_directory;
-    return make_error(is_missing ? kDamageErrorCode : content.error().code, "{}",
-                      content.error().message);
-  }
-  const std::string description = content->substr(0, content->find('\n'));
-  if (*content != encode_format_file(description)) {
-    return make_error(kDamageErrorCode, "checksum mismatch in path={:?}", path.string());
   }
   if (description != expected_description) {
     return make_error(std::errc::not_supported, "path={:?} has format={:?}, expected format={:?}",
@@ -148,14 +146,10 @@ class LockedDirectory final : public StorageDirectory {
   void abandon_retired_store() override { remove_link(retired_store_link_); }
 
   Result<void> open_or_create_files() {
-    const Result<void> format =
-        verify_format(current_path_ / kFormatName, get_format_description(options_));
-    if (is_damaged(format)) {
-      RETURN_IF_ERROR(replace_files(current_path_, format.error(),
-                                    [this](const Path& path) { return create_files(path); }));
-    } else {
-      RETURN_IF_ERROR(format);
-    }
+    ASSIGN_OR_RETURN(const bool exists, check_existence(current_path_));
+    RETURN_IF_ERROR(
+        exists ? verify_format(current_path_ / kFormatName, get_format_description(options_))
+               : create_files());
     // The store comes first, so that an unknown version of it leaves the log alone.
     RETURN_IF_ERROR(open_or_replace_store());
     RETURN_IF_ERROR(open_or_replace_log());
@@ -195,14 +189,20 @@ class LockedDirectory final : public StorageDirectory {
       abandon_retired_log();
     }
     log_.reset();
-    Result<void> result = retry_while_disk_is_full(options_.on_disk_full, [&] {
-      return restore_retired_log(retired_log_link_, log_path,
-                                 /*keeps_records=*/!options_.has_store);
-    });
-    if (!result && !is_damaged(result)) {
-      return result;
+    // Each puts its records before the present ones.
+    for (const Path& link_path : {latest_log_link_, retired_log_link_}) {
+      const Result<void> result = retry_while_disk_is_full(options_.on_disk_full, [&] {
+        return restore_retired_log(link_path, log_path, /*keeps_records=*/!options_.has_store);
+      });
+      if (!result && !is_damaged(result)) {
+        return result;
+      }
     }
-    result = open_log();
+    // Its records would precede those of an earlier log that has moved back.
+    if (!has_target(retired_log_link_)) {
+      remove_link(latest_log_link_);
+    }
+    const Result<void> result = open_log();
     if (!is_damaged(result)) {
       return result;
     }
@@ -216,20 +216,23 @@ class LockedDirectory final : public StorageDirectory {
   void recheck_retired_files() {
     ++recheck_tick_count_;
     if ((std::has_single_bit(recheck_tick_count_) || recheck_tick_count_ % kMaxRecheckTicks == 0) &&
-        (is_retired_log_intact(retired_log_link_) ||
+        (is_retired_log_intact(retired_log_link_) || is_retired_log_intact(latest_log_link_) ||
          is_retired_store_readable(retired_store_link_))) {
       spdlog::warn("retired files of path={:?} are readable again", options_.path.string());
       options_.on_damage();
     }
   }
 
-  [[nodiscard]] Result<void> create_files(const Path& path) const {
+  [[nodiscard]] Result<void> create_files() const {
+    const Path path = options_.path / kNewName;
+    RETURN_IF_ERROR(remove_durably(path));
     RETURN_IF_ERROR(create_file_append_log(path / kLogName));
     if (options_.has_store) {
       RETURN_IF_ERROR(create_rocksdb_store(path / kStoreName));
     }
-    return write_file_durably(path / kFormatName,
-                              encode_format_file(get_format_description(options_)));
+    RETURN_IF_ERROR(write_file_durably(path / kFormatName,
+                                       encode_format_file(get_format_description(options_))));
+    return rename_durably(path, current_path_);
   }
 
   Result<void> open_log() {
@@ -268,10 +271,7 @@ class LockedDirectory final : public StorageDirectory {
     const Path new_path = options_.path / kNewName;
     RETURN_IF_ERROR(remove_durably(new_path));
     RETURN_IF_ERROR(create(new_path));
-    ASSIGN_OR_RETURN(const bool has_existed, check_existence(current_path_));
-    if (has_existed) {
-      RETURN_IF_ERROR(retire_files(path, damage, unreadable_name));
-    }
+    RETURN_IF_ERROR(retire_files(path, damage, unreadable_name));
     return rename_durably(new_path, path);
   }
 
@@ -300,6 +300,8 @@ class LockedDirectory final : public StorageDirectory {
     // The earliest files may hold what no other node has.
     if (path.stem() == kLogName && !has_target(retired_log_link_)) {
       RETURN_IF_ERROR(link_retired_files(retired_log_link_, retired_path));
+    } else if (path.stem() == kLogName && !options_.has_store) {
+      RETURN_IF_ERROR(link_retired_files(latest_log_link_, retired_path));
     } else if (!unreadable_name.empty() && !has_target(retired_store_link_)) {
       RETURN_IF_ERROR(link_retired_files(retired_store_link_, retired_path / unreadable_name));
     }
@@ -315,6 +317,7 @@ class LockedDirectory final : public StorageDirectory {
   const StorageDirectoryOptions options_;
   const Path current_path_;
   const Path retired_log_link_ = current_path_ / kRetiredLogName;
+  const Path latest_log_link_ = current_path_ / kLatestRetiredLogName;
   const Path retired_store_link_ = current_path_ / kRetiredStoreName;
   File lock_;  // Released after the log and the store are closed.
   std::unique_ptr<AppendLog> log_;

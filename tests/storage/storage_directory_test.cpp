@@ -48,7 +48,7 @@ class StorageDirectoryTest : public StorageFixture {
   void expect_empty_with_old_files_kept(std::string_view name_part) {
     const std::unique_ptr<StorageDirectory> directory = get_or_abort(open_directory());
     const bool keeps_store = name_part == ".segment";
-    const bool keeps_log = !keeps_store && name_part != "FORMAT";
+    const bool keeps_log = !keeps_store;
     EXPECT_EQ(replay_payloads(directory->get_log()).size(), keeps_log ? 1 : 0);
     EXPECT_EQ(read_range(directory->get_store()).size(), keeps_store ? 2 : 0);
     EXPECT_TRUE(directory->has_retired_files());
@@ -314,6 +314,15 @@ TEST_F(StorageDirectoryTest, RetiredLogDoesNotReplaceACompleteOne) {
   expect_empty_with_old_files_kept(".segment");
 }
 
+TEST_F(StorageDirectoryTest, DamagedOrMissingFormatFileRetiresNothing) {
+  flip_bit(find_file("FORMAT"), 20);
+  expect_original_content();
+  std::filesystem::remove(find_file("FORMAT"));
+  expect_original_content();
+
+  EXPECT_FALSE(get_or_abort(open_directory())->has_retired_files());
+}
+
 TEST_F(StorageDirectoryTest, ReplacedFormatFileKeepsTheOrigin) {
   add_read_fault(find_file("FORMAT"), 0, ReadFault::kIoError);
 
@@ -340,6 +349,27 @@ TEST_F(StorageDirectoryTest, EdgeKeepsItsFirstRetiredLogWhenTheNextOneIsDamaged)
 
   EXPECT_THAT(replay_payloads(open_edge()->get_log()), ElementsAre("saved"));
   EXPECT_EQ(list_files(options.path / "damaged", ".segment").size(), 1);
+}
+
+TEST_F(StorageDirectoryTest, EdgeMovesItsLatestRetiredLogBackBesideOlderDamagedOnes) {
+  const StorageDirectoryOptions options{.path = root_directory / "edge", .has_store = false};
+  const auto open_edge = [&] { return get_or_abort(open_storage_directory(process, options)); };
+  const auto find_segment = [&] { return list_files(options.path / "current/log", ".segment")[0]; };
+  for (int round = 0; round < 2; ++round) {
+    open_edge();
+    flip_bit(find_segment(), 0);
+  }
+  for (int round = 1; round <= 2; ++round) {
+    std::unique_ptr<StorageDirectory> directory = open_edge();
+    directory->get_log().append_record("saved");
+    sync_log(directory->get_log());
+    directory.reset();
+    add_read_fault(find_segment(), 0, ReadFault::kIoError);
+    EXPECT_THAT(replay_payloads(open_edge()->get_log()), IsEmpty());
+    clear_read_faults();
+
+    EXPECT_EQ(replay_payloads(open_edge()->get_log()).size(), round);
+  }
 }
 
 TEST_F(StorageDirectoryTest, EdgeKeepsTheRecordsOfBothLogs) {
@@ -408,7 +438,7 @@ TEST_P(DamagedFileTest, OverwrittenFileEmptiesOnlyItsPart) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Files, DamagedFileTest,
-                         testing::Values("FORMAT", ".segment", "CURRENT", ".sst", "MANIFEST"));
+                         testing::Values(".segment", "CURRENT", ".sst", "MANIFEST"));
 
 }  // namespace
 }  // namespace epochfs::storage
