@@ -18,7 +18,7 @@ Each orphan stores up to 128 KiB of `former_ancestors` (bugs 44 and 314), and no
 Since format version 4 a shard moves the ancestors out of the orphan's record, into a chain of reference-counted nodes whose ids are
 hashes of their content. One record for each whole list was the first idea, but 4,000 small closed subdirectories would then
 each copy the large ACLs above them. The nodes are still outside the grants: each distinct state of a directory's permissions at an
-unlink takes one copy of that directory and of the closed ones beneath it, until its orphans are closed.
+unlink takes one copy of that directory and of the closed ones beneath it, until its orphans are closed. Bug 3682 limits that on a full disk.
 
 ## Rejected options
 

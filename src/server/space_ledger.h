@@ -35,6 +35,8 @@ class SpaceLedger {
 
   [[nodiscard]] virtual Space get_used_space() const = 0;
   [[nodiscard]] virtual Space get_granted_space() const = 0;
+  // Whether the disk of one of the shard's replicas has no headroom.
+  [[nodiscard]] virtual bool is_disk_full() const = 0;
 };
 
 }  // namespace epochfs::server

@@ -37,6 +37,7 @@ class FakeLedger final : public SpaceLedger {
   void end_session(SessionId session_id) override { ended_session_ids.push_back(session_id); }
   [[nodiscard]] Space get_used_space() const override { return used; }
   [[nodiscard]] Space get_granted_space() const override { return {}; }
+  [[nodiscard]] bool is_disk_full() const override { return false; }
 
   Space unused_grant{1024 * kGiB, kGiB};
   Space consumed;

@@ -14,6 +14,9 @@ namespace {
 
 class ReachedObject : public testing::Test, protected TrustCluster {
  protected:
+  explicit ReachedObject(std::function<uint64_t()> get_disk_headroom_bytes = {})
+      : TrustCluster(/*seed=*/1, /*edge_count=*/0, std::move(get_disk_headroom_bytes)) {}
+
   InodeId open_file(std::string_view path) {
     const InodeId inode_id = user.get_attributes(path)->inode_id;
     user.get_client().add_reference(inode_id);
@@ -388,6 +391,8 @@ TEST_F(ReachedObject, IsDeniedAfterAnUnlinkBeneathADirectoryThatExcludesItsGroup
 
 class OrphanBeneathLargeAcls : public ReachedObject {
  protected:
+  using ReachedObject::ReachedObject;
+
   // Returns the path of the lowest directory.
   std::string commit_directories(uint32_t directory_count) {
     std::string path;
@@ -449,6 +454,44 @@ TEST_F(OrphanBeneathLargeAcls, SharesTheirRecordsUntilTheLastOneIsClosed) {
   EXPECT_EQ(read_by_id(user, second_id), "public");
   user.get_client().drop_references(second_id, 1);
   EXPECT_EQ(count_ancestor_bytes(), 0);
+}
+
+class OrphanOnAFullDisk : public OrphanBeneathLargeAcls {
+ protected:
+  explicit OrphanOnAFullDisk(std::shared_ptr<uint64_t> headroom = std::make_shared<uint64_t>(kGiB))
+      : OrphanBeneathLargeAcls([headroom] { return *headroom; }), headroom_bytes(headroom) {}
+
+  InodeId make_orphan_on_full_disk(const std::string& path) {
+    commit_file(0, path, 0644, "public");
+    const InodeId file_id = open_file(path);
+    *headroom_bytes = 0;
+    cluster.run_for(2s);
+    EXPECT_TRUE(owner.unlink_file(path));
+    EXPECT_TRUE(owner.flush_mutations());
+    return file_id;
+  }
+
+  std::shared_ptr<uint64_t> headroom_bytes;
+};
+
+TEST_F(OrphanOnAFullDisk, StoresNoNewLargeAclAndIsDenied) {
+  const InodeId file_id = make_orphan_on_full_disk(commit_directories(1) + "/file");
+  EXPECT_THAT(count_ancestor_bytes(), testing::AllOf(testing::Gt(0), testing::Lt(100)));
+  EXPECT_THAT(read_by_id(user, file_id), FailsWith(kEacces));
+}
+
+TEST_F(OrphanOnAFullDisk, SharesAStoredAcl) {
+  const std::string path = commit_directories(1) + "/file";
+  make_orphan(path);
+  ASSERT_OK(owner.flush_mutations());
+  ASSERT_GT(count_ancestor_bytes(), 64000);
+  EXPECT_EQ(read_by_id(user, make_orphan_on_full_disk(path)), "public");
+}
+
+TEST_F(OrphanOnAFullDisk, StoresSmallAncestors) {
+  commit_directory(0, "/a", 0750);
+  ASSERT_OK(owner.set_attributes("/a", {.group_id = kGroupId}));
+  EXPECT_EQ(read_by_id(user, make_orphan_on_full_disk("/a/file")), "public");
 }
 
 TEST_F(ReachedObject, IsReadableAfterItsUnlinkBeneathALargeAclThatAdmitsItsGroup) {

@@ -6,8 +6,12 @@
 
 namespace epochfs {
 
-TrustCluster::TrustCluster(uint64_t seed, uint32_t edge_count)
-    : cluster({.seed = seed, .shard_count = 3, .edge_count = edge_count}) {
+TrustCluster::TrustCluster(uint64_t seed, uint32_t edge_count,
+                           std::function<uint64_t()> get_disk_headroom_bytes)
+    : cluster({.seed = seed,
+               .shard_count = 3,
+               .edge_count = edge_count,
+               .disk_headroom_getters = {{0, std::move(get_disk_headroom_bytes)}}}) {
   for (ShardId shard_id = 0; shard_id < administrators.size(); ++shard_id) {
     administrators.at(shard_id) = &add_client(shard_id, std::nullopt);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -20,7 +21,8 @@ inline constexpr std::errc kEperm = std::errc::operation_not_permitted;
 // Three shards, each the home of one client that may act as root.
 class TrustCluster {
  public:
-  explicit TrustCluster(uint64_t seed = 1, uint32_t edge_count = 0);
+  explicit TrustCluster(uint64_t seed = 1, uint32_t edge_count = 0,
+                        std::function<uint64_t()> get_disk_headroom_bytes = {});
 
   // Returns a client whose credential has kUserId and kGroupId.
   TestClient& add_user(ShardId home_shard_id = 2, uint64_t credential_id = kUserCredentialId);

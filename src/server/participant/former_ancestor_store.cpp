@@ -4,12 +4,17 @@
 #include <utility>
 #include <vector>
 
+#include "base/probe.h"
 #include "base/serialization.h"
+#include "base/units.h"
 #include "server/participant/record_format.h"
 #include "shared_cache/cache_key.h"
 
 namespace epochfs::server {
 namespace {
+
+// Suffices for dozens of closed directories without large ACLs.
+constexpr uint64_t kMaxNewBytesOnFullDisk = 2 * kKiB;
 
 // The first field of a key.
 enum RecordKind : uint8_t { kOrphanRecord, kCountRecord, kNodeRecord };
@@ -35,24 +40,53 @@ Node read_node(const storage::RecordStore& records, const std::string& node_id) 
   return node;
 }
 
-}  // namespace
+// The ids and values of the nodes, from the top down.
+using EncodedChain = std::vector<std::pair<std::string, std::string>>;
 
-void FormerAncestorStore::take_ancestors(InodeId orphan_id, proto::Access& access) {
-  std::vector<std::pair<std::string, std::string>> nodes;  // Ids and values, from the top down.
+EncodedChain encode_chain(const proto::Access& orphan) {
+  EncodedChain nodes;
   std::string chain_id;
-  for (int index = access.former_ancestors_size() - 1; index >= 0; --index) {
+  for (int index = orphan.former_ancestors_size() - 1; index >= 0; --index) {
     std::string value = encode_record_fields({chain_id.size()})
                             .append(chain_id)
-                            .append(serialize_message(access.former_ancestors(index)));
+                            .append(serialize_message(orphan.former_ancestors(index)));
     chain_id = shared_cache::compute_key(value);
     nodes.emplace_back(chain_id, std::move(value));
   }
+  return nodes;
+}
+
+EncodedChain encode_closed_chain() {
+  proto::Access orphan;
+  proto::Access& directory = *orphan.add_former_ancestors();
+  directory.set_type(proto::FILE_TYPE_DIRECTORY);
+  directory.set_user_id(UINT32_MAX);  // Not a valid user.
+  return encode_chain(orphan);
+}
+
+uint64_t count_new_bytes(const storage::RecordStore& records, const EncodedChain& nodes) {
+  uint64_t size_bytes = 0;
+  for (const auto& [node_id, value] : nodes) {
+    size_bytes += records.get_value(encode_node_key(kCountRecord, node_id)) ? 0 : value.size();
+  }
+  return size_bytes;
+}
+
+}  // namespace
+
+void FormerAncestorStore::take_ancestors(InodeId orphan_id, proto::Access& access,
+                                         bool is_disk_full) {
+  EncodedChain nodes = encode_chain(access);
   access.clear_former_ancestors();
-  if (nodes.empty() || chain_id == get_chain_id(orphan_id)) {
+  if (is_disk_full && count_new_bytes(records_, nodes) > kMaxNewBytesOnFullDisk) {
+    PROBE("participant.former_ancestors_dropped");
+    nodes = encode_closed_chain();
+  }
+  if (nodes.empty() || nodes.back().first == get_chain_id(orphan_id)) {
     return;
   }
   erase_ancestors(orphan_id);
-  records_.put_record(encode_orphan_key(orphan_id), chain_id);
+  records_.put_record(encode_orphan_key(orphan_id), nodes.back().first);
   for (; !nodes.empty() && add_references(nodes.back().first, 1) == 0; nodes.pop_back()) {
     records_.put_record(encode_node_key(kNodeRecord, nodes.back().first),
                         std::move(nodes.back().second));

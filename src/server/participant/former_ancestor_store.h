@@ -19,7 +19,9 @@ class FormerAncestorStore {
   explicit FormerAncestorStore(storage::RecordStore& records) : records_(records) {}
 
   // Moves `access.former_ancestors`, if it has any, to the orphan's chain. Needs format version 4.
-  void take_ancestors(InodeId orphan_id, proto::Access& access);
+  // With `is_disk_full`, a directory that admits no restricted credential replaces a chain that
+  // needs large new nodes.
+  void take_ancestors(InodeId orphan_id, proto::Access& access, bool is_disk_full);
   void erase_ancestors(InodeId orphan_id);
 
   // Empty for an object without a chain.

@@ -17,7 +17,7 @@ namespace {
 class Slice {
  public:
   Slice(ShardContext& context, ShardTables& tables, OrphanCollector& orphans, PartCursor& cursor,
-        const SliceLimits& limits)
+        const SliceLimits& limits, bool is_disk_full)
       : records_(context.get_records()),
         tables_(tables),
         orphans_(orphans),
@@ -27,6 +27,7 @@ class Slice {
             has_format_version(context.get_cluster_map(), kDataVersionFormatVersion)),
         has_format_4_(has_format_version(context.get_cluster_map(), 4)),
         format_version_(get_format_version(context.get_cluster_map())),
+        is_disk_full_(is_disk_full),
         limits_(is_sliced_ ? limits : SliceLimits{}),
         start_bytes_(records_.get_pending_bytes()) {}
 
@@ -132,7 +133,8 @@ class Slice {
     if (change.has_access()) {
       restore_hidden_values(record_.access(), *change.mutable_access());
       if (has_format_4_) {
-        tables_.former_ancestors.take_ancestors(change.inode_id(), *change.mutable_access());
+        tables_.former_ancestors.take_ancestors(change.inode_id(), *change.mutable_access(),
+                                                is_disk_full_);
       }
       record_.set_allocated_access(change.release_access());
     }
@@ -190,6 +192,7 @@ class Slice {
   const bool has_data_versions_;
   const bool has_format_4_;
   const uint32_t format_version_;
+  const bool is_disk_full_;
   const SliceLimits limits_;
   const uint64_t start_bytes_;
   uint64_t record_count_ = 0;
@@ -223,7 +226,7 @@ void PartApplier::create_root_directory(const proto::ClusterMap& cluster_map,
 
 bool PartApplier::apply_slice(SessionId session_id, proto::ChangeSet& part, PartCursor& cursor,
                               const SliceLimits& limits) {
-  Slice slice(context_, tables_, orphans_, cursor, limits);
+  Slice slice(context_, tables_, orphans_, cursor, limits, ledger_.is_disk_full());
   tables_.versions.set_part_number(part.snapshot_number());
   auto& changes = *part.mutable_objects();
   auto change = std::partition_point(changes.begin(), changes.end(), [&](const auto& element) {

@@ -18,6 +18,7 @@ class DiskLimit {
 
   void set_disk_state(const DiskState& disk) { disk_ = disk; }
   [[nodiscard]] bool is_freeing_space() const { return disk_.is_freeing_space; }
+  [[nodiscard]] bool is_full() const { return disk_.headroom_bytes == 0; }
   [[nodiscard]] bool is_exceeded(const Space& granted) const {
     return granted.bytes > disk_.headroom_bytes;
   }

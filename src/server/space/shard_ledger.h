@@ -49,6 +49,7 @@ class ShardLedger final : public SpaceLedger {
   [[nodiscard]] Space get_used_space() const override { return accounts_.get_used_space(); }
   [[nodiscard]] Space get_charged_space() const { return accounts_.get_charged_space(); }
   [[nodiscard]] Space get_granted_space() const override { return accounts_.get_granted_space(); }
+  [[nodiscard]] bool is_disk_full() const override { return disk_limit_.is_full(); }
 
  private:
   // What has been reclaimed since a request arrived.
