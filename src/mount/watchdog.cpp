@@ -14,6 +14,7 @@
 #include <chrono>
 #include <csignal>
 #include <string_view>
+#include <utility>
 
 #include "base/file_descriptor.h"
 #include "fuse/transport/notifications.h"
@@ -61,7 +62,8 @@ bool is_dumping_core(int status_descriptor) {
 // Follows the fork of a process with threads, so it makes only async-signal-safe calls. The kernel
 // sends the parent death signal when the forking thread exits, even if other threads cannot.
 [[noreturn]] void watch_daemon(pid_t daemon_id, int abort_descriptor, int status_descriptor,
-                               const fuse::FuseChannel& channel, fuse::PageExpiry& page_expiry) {
+                               int namespace_descriptor, const fuse::FuseChannel& channel,
+                               fuse::PageExpiry& page_expiry) {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
@@ -73,7 +75,8 @@ bool is_dumping_core(int status_descriptor) {
   dup2(status_descriptor, STDIN_FILENO);
   dup2(abort_descriptor, STDOUT_FILENO);
   dup2(fuse_session_fd(channel.get_session()), STDERR_FILENO);
-  close_range(STDERR_FILENO + 1, UINT32_MAX, 0);
+  dup2(namespace_descriptor, STDERR_FILENO + 1);
+  close_range(STDERR_FILENO + 2, UINT32_MAX, 0);
   while (getppid() == daemon_id && !is_dumping_core(STDIN_FILENO)) {
     const timespec timeout = absl::ToTimespec(absl::FromChrono(
         std::min(page_expiry.drop_expired_pages(STDERR_FILENO), kCoreDumpPollInterval)));
@@ -100,15 +103,17 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(const system::MountEntry& moun
                                                   fuse::PageExpiry& page_expiry) {
   ASSIGN_OR_RETURN(const FileDescriptor abort_file, open_connection_file(mount, "abort", O_WRONLY));
   const FileDescriptor status_file(open("/proc/self/status", O_RDONLY | O_CLOEXEC));
+  FileDescriptor namespace_file(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC));
   const pid_t daemon_id = getpid();
   const pid_t process_id = fork();
   if (process_id < 0) {
     return make_system_error("cannot start the watchdog");
   }
   if (process_id == 0) {
-    watch_daemon(daemon_id, abort_file.get(), status_file.get(), channel, page_expiry);
+    watch_daemon(daemon_id, abort_file.get(), status_file.get(), namespace_file.get(), channel,
+                 page_expiry);
   }
-  return std::unique_ptr<Watchdog>(new Watchdog(process_id));
+  return std::unique_ptr<Watchdog>(new Watchdog(process_id, std::move(namespace_file)));
 }
 
 void Watchdog::abort_connection() const {

@@ -3,7 +3,9 @@
 #include <sys/types.h>
 
 #include <memory>
+#include <utility>
 
+#include "base/file_descriptor.h"
 #include "base/result.h"
 #include "fuse/transport/fuse_channel.h"
 #include "fuse/transport/page_expiry.h"
@@ -33,9 +35,14 @@ class Watchdog {
   void abort_connection() const;
 
  private:
-  explicit Watchdog(pid_t process_id) : process_id_(process_id) {}
+  Watchdog(pid_t process_id, FileDescriptor namespace_file)
+      : process_id_(process_id), namespace_file_(std::move(namespace_file)) {}
 
   pid_t process_id_;
+  // The exit of the last process of a mount namespace unmounts the file system before it releases
+  // the FUSE device, and so waits for its own reply to DESTROY. If a descriptor holds the
+  // namespace, the unmount follows the release of all files. The child has one too.
+  FileDescriptor namespace_file_;
 };
 
 }  // namespace epochfs::mount
