@@ -25,9 +25,9 @@ A documented limit was not run unless its row says "shown".
 | J15 | An eviction or a rejected epoch leaves saved data only for export. | Documented limit (operations.md). About 55 exported sessions had the right files. |
 | J16 | A read on the writer's own mount sees a secret beside a `chmod`. | No bug: in 49,548 reads, only opens that began before the `chmod` returned saw it, as on tmpfs. A waiting `open` is bug 3029. |
 | J17 | A mount that claims release 0.3.0 writes beneath a closed ancestor on a new cluster. | Bug 3032. |
-| J18 | A modified client's change set of 48 MiB exceeds the server's memory bound. | NOT TRIED. |
-| J19 | The ACLs above deleted open files take server space that no grant covers. | NOT TRIED. |
-| J20 | A security module hides single callers from the daemon. | NOT TRIED. |
+| J18 | A modified client's change set of 48 MiB exceeds the server's memory bound. | Documented limit (security.md, bug 49). The server's check accepts 48 MiB of empty former ancestors, whose parsing took 2,490 MiB in a test program. No server received them. |
+| J19 | The ACLs above deleted open files take server space that no grant covers. | Bug 3682. |
+| J20 | A security module hides single callers from the daemon. | Documented limit (processes.md). NOT TRIED: it needs a security policy for the whole machine. |
 | J21 | A copy without a plan or a revocation file accepts revoked credentials again. | Documented limit (bug 39). |
 | J22 | Cached data stays unencrypted, and certificates never expire. | Documented limit (security.md). |
 | J23 | `import` exposes data of a moved source through a hard link or a mapping. | Tried, not shown in one run each. A source with an old change time: NOT TRIED. |
@@ -56,19 +56,19 @@ A documented limit was not run unless its row says "shown".
 | J46 | Table metadata is damaged on all replicas, or a store during an upgrade. | Bugs 3046, 3442 and 3542. |
 | J47 | The compaction after a replica copy fills a small disk. | Bug 3065. |
 | J48 | A change of the map on full disks stops a shard. | Bug 3066. |
-| J49 | After a lost lock, a scan of many descriptors on the event loop expires the next session. | NOT TRIED. |
+| J49 | After a lost lock, a scan of many descriptors on the event loop expires the next session. | Tried, not shown. With 4 and 40 processes of 15,000 descriptors and a dirty mapping each, the calls ended after 0.8 and 9.6 s, and no further session expired at a lease of 3 s. Replayed mutations: NOT TRIED. |
 | J50 | A thread that stays in calls with long paths delays a recall. | Tried, not shown: beside a loop of `access` with a path of 3,900 bytes, six writes returned, the last five within 0.4 s. |
 | J51 | An overwrite starves if the round trip exceeds a quarter of the lease. | Bug 353 names this limit. At a round trip of 1.2 s, a write of 1 MB took 11 s alone. Beside appends it took 51 s, and over 60 s with a lease of 4 s. One of 100 bytes did not starve at 0.4 s and a lease of 1.5 s. The stalls of bugs 567 and 585: NOT TRIED. |
 | J52 | A hung disk under the state directory blocks the daemon's start and exit. | Bug 3533. |
 | J53 | A new cluster that loses a server early admits no mount. | Bug 3077. |
-| J54 | Four single stalls were never explained: a replica move, an operation, a benchmark and a script. | NOT TRIED. |
-| J55 | A daemon that is the last process of its mount namespace waits for DESTROY. | NOT TRIED, because it can leave processes that cannot be killed. |
+| J54 | Four single stalls were never explained: a replica move, an operation, a benchmark and a script. | NOT TRIED: none has a script or a log. |
+| J55 | A daemon that is the last process of its mount namespace waits for DESTROY. | Bug 3684. |
 | J56 | The daemon exceeds `memory_limit` in a cut, or with many open files. | Bugs 3086 and 3087. |
 | J57 | Others wait without limit for what a cut office with edges was changing. | Documented limit (guarantees.md). |
 | J58 | A `close` that changed nothing saves nothing, and a save omits other files' mapped stores. | Documented limit (guarantees.md). A `close` after an earlier save is bug 3004. |
-| J59 | Commits stall for seconds with 600 mounts. | NOT TRIED. |
+| J59 | Commits stall for seconds with 600 mounts. | NOT TRIED: it needs an idle machine. It concerns only speed. |
 | J60 | `bench shared-tree` was never verified at its defaults. | Tried, not shown with 12 clients. Its full size: NOT TRIED. |
-| J61 | The edges keep a dead mount's epochs after a change of leader. | NOT TRIED. |
+| J61 | The edges keep a dead mount's epochs after a change of leader. | Documented limit (operations.md, bug 303), shown. The saved file was recovered, the new leader logged the `admin discard` command, and that command succeeded. |
 | J62 | One file fails with `ENOSPC` while `df` shows space. | Documented limit (guarantees.md). |
 | J63 | After a discarded loosening or move, working directories fail even after `recover`. | Documented limit (guarantees.md). |
 | J64 | A suspend fails while a call waits, and 32-bit programs get `EOVERFLOW`. | Documented limit (posix.md). The hook's own waits are bug 3070. A `memfd_secret` buffer: NOT TRIED. |
@@ -110,8 +110,8 @@ A documented limit was not run unless its row says "shown".
 | H17 | The guarantees ignored a refused suspend, and the waits of an idle mount. | Corrected. See bugs 3023 and 3280. |
 | H18 | Bugs 353, 526, 721, 837, 1051 and 1052 have remainders without a row. | See J51, J36, J19 and J37. Those of 1051 and 1052: NOT TRIED. |
 | H19 | `status` blames the backlog when a watcher blocks a writer. | Bug 3546. |
-| H20 | A new leader of shard 0 recalls all idle grants when space is tight. | NOT TRIED. It concerns only speed. |
-| H21 | The read-ahead of a file with several links uses the wrong directory. | NOT TRIED. It concerns only speed. |
+| H20 | A new leader of shard 0 recalls all idle grants when space is tight. | No bug: by the code, the schedule of recalls is not stored, which only repeats a recall. It was not run. |
+| H21 | The read-ahead of a file with several links uses the wrong directory. | Shown, and only slow: 400 such files took 19.7 s instead of 1.1 s at a round trip of 40 ms. |
 | H22 | CI ran no reproducer of an open bug. | Corrected: the stage `reproducers` runs them. |
 | H23 | Many known issues had no expected failure in CI, and two had no number. | Each row has a number, and an expected failure that CI runs, except those of bugs 81, 314, 500 and 651, and as the files of bugs 356 and 368 say. Bugs 3540 and 3542 are the new numbers. Some tests cover only a part of their row. Those of bugs 52 and 521, and each `race`, also pass if the bug does not show. |
 | H24 | Listed bugs had only passing scripts. | See H23. |

@@ -95,7 +95,7 @@ The third tester's recorders are among the [unmerged changes](unmerged-changes.m
 
 ### Leads without a script
 
-- One `ENOSPC` on disks of 400 MB followed a hung disk that had had write errors. Nine rounds of hangs alone did not repeat it.
+- One `ENOSPC` on disks of 400 MB followed a hung disk that had had write errors. See [the storage checks](#storage-and-tools-at-99e0b8ff).
 - One append of 200 KiB through `O_RDWR | O_APPEND | O_DIRECT` did not return for 40 s beside another mount's appends. Over 3,000 further rounds passed.
 - For a few round trips after another mount's truncation within a page, a write by offset through io_uring and `O_RDWR` can give `EINTR`.
 - `sync(2)` with one mapped store has not run on Linux 7.3, which waits for no write-back of a FUSE mount (bug 3461).
@@ -103,7 +103,7 @@ The third tester's recorders are among the [unmerged changes](unmerged-changes.m
 - Two concurrent `mount` commands beside a container may stack two mounts, and nothing restarts a killed `unmount-hook` (bugs 3642 and 3643).
 - `getcwd` returns a temporary name within seconds while two mounts rename and exchange directories (compare bug 3403).
 - A refused write that is killed before its REMOVEXATTR leaves `refusal_code` set, so a later truncation with that thread id gets `EINTR`. One seed of an experimental build showed it.
-- By the code, a stalled leader can hand over to a store that 0.4.0 has repaired, while a reference lags only briefly.
+- By the code, a stalled leader can hand over to a store that 0.4.0 has repaired, while a reference lags only briefly (bug 3681).
 - By the code, the old and the new daemon of one mount point can overwrite each other's `revocations` (bug 3641).
 - The limits 69, 81, 314, 356, 368, 500 and 651 have no expected failure, and neither have the open bugs 3469 and 3471.
 - By the code, `StoredChangeSet::load_data` aborts the daemon on a read error of the state directory, and can block its event loop on a hung disk (bug 3640).
@@ -115,6 +115,17 @@ The third tester's recorders are among the [unmerged changes](unmerged-changes.m
 | Unmounts, deferred write-backs and the overdraft, at a169beb2 | Bugs 3426 to 3428 and 3502, and a false `EFBIG` from the fix of 3041 | Seven ways to end a mount beside a namespace; mapped writers on a full file system through cuts | An exhausted overdraft, the wait of bug 651, and a general load |
 | Replica moves, second cuts, lost locks and memory, at fad6ce03 | Two remainders of bug 3520, and bugs 3504 and 3505 | Spilled epochs in cuts; replacements beside damage and crashes; three seeds of writers under faults | Most of 499c9764: retired logs, the MTU, the relay to edges; the health reports |
 | Paths, mount points and permissions, at fad6ce03 | Bugs 3503 and 3506 | git, make, two linkers and SQLite on two mounts; 72 races of permissions; four loads of renames | `syncfs`, the start of a mount, direct descriptors, placeholders, and faults |
+
+## Storage and tools, at 99e0b8ff
+
+A developer (a model) ran these.
+
+| Check | Result |
+|---|---|
+| The testers' original scripts: 21 for the 20 bugs of storage, and 14 for the 12 bugs of the tools | All passed, in one run each. |
+| One flipped bit in another block on each of five replicas, and then `fsck` | Both files were right, and no replica was discarded. |
+| A build of GoogleTest and its samples, with 8 random bits flipped in the tables and blob files of one of three servers, which led during the build; 3 runs | Another mount read the same tree, and objects and programs equal to a local build's, also with that server as the leader afterwards. `fsck` was clean after the repairs. |
+| 8 rounds of write errors and a hang of 12 or 25 s on ext4 disks of 400 MB, beside a writer; a further run of write errors on one disk | No `ENOSPC`. In each run one disk lost 43 MiB, the size of the ballast. After the second run, `e2fsck` freed an inode with those blocks. That leak is the likely cause of the earlier `ENOSPC`. |
 
 ## New seeds of the cluster simulator
 

@@ -31,4 +31,5 @@ File data and change sets are skipped as single fields.
 ## Limit
 
 The change set within a commit has its own bounds, 48 MiB and 1,048,576 records, which allow more
-memory. A lower one could reject saved epochs.
+memory. A lower one could reject saved epochs. The count omits former ancestors: parsing 48 MiB of empty ones
+took 2,490 MiB.

@@ -15,7 +15,9 @@ and the shard keeps its files.
 
 ## Attempts
 
-None.
+None was built. A page is read synchronously, also in the middle of a commit and by the collection of orphans and leases, so failing only its call needs an
+error path in each of those. Recording the request that stopped the process, and refusing it afterwards, was rejected: each new call that needs the page would still
+restart a server, and a saved epoch cannot be refused.
 
 ## Tests
 
