@@ -202,7 +202,7 @@ class LockedDirectory final : public StorageDirectory {
     if (!has_target(retired_log_link_)) {
       remove_link(latest_log_link_);
     }
-    const Result<void> result = open_log();
+    Result<void> result = open_log();
     if (!is_damaged(result)) {
       return result;
     }

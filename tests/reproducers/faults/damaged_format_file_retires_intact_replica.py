@@ -1,7 +1,7 @@
 """One flipped bit in `FORMAT` retires a replica's intact log and store, and stops its shard.
 
-Trigger: a bit of `shard-0/current/FORMAT` is flipped while the only server is stopped. Its log still
-begins at the first entry. With --control the bit is in the store's MANIFEST.
+Trigger: a bit of `shard-0/current/FORMAT` is flipped while the only server is stopped. Its log
+still begins at the first entry. With --control the bit is in the store's MANIFEST.
 
 Expected: the replica keeps its log, as docs/damage.md says, and a new mount reads the saved file.
 """

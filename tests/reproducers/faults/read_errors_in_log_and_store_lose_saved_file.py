@@ -1,9 +1,9 @@
 """Transient read errors in one server's log and in another's store lose a saved file silently.
 
-Trigger: server 2 is down during some writes and a save. Servers 0 and 1 then crash. At the next start of all three,
-one block of the log of server 0 and one of the MANIFEST of server 1 give EIO, until those files
-have moved to `damaged/`. The log of server 1, which has the save, stays intact and readable. With
---control the errors hit the logs of both servers.
+Trigger: server 2 is down during some writes and a save. Servers 0 and 1 then crash. At the next
+start of all three, one block of the log of server 0 and one of the MANIFEST of server 1 give EIO,
+until those files have moved to `damaged/`. The log of server 1, which has the save, stays intact
+and readable. With --control the errors hit the logs of both servers.
 
 Expected: after the errors have ended, another mount reads the saved file.
 """
