@@ -1,6 +1,7 @@
 #include "client/lease/space_grants.h"
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <utility>
 
@@ -30,6 +31,32 @@ Space SpaceGrants::get_total_unused_grant() const {
     total += get_unused_grant(shard_id);
   }
   return total;
+}
+
+Space SpaceGrants::get_claimed_space(ShardId shard_id, bool only_overdraft) const {
+  Space total;
+  for (const SpaceClaim::weak_type& reference : claims_) {
+    if (const SpaceClaim claim = reference.lock();
+        claim && claim->shard_id == shard_id && (claim->may_overdraw || !only_overdraft)) {
+      total += claim->space;
+    }
+  }
+  return total;
+}
+
+Space SpaceGrants::get_unusable_space(const ShardCost& cost) const {
+  return cost.may_overdraw ? Space{} : get_claimed_space(cost.shard_id, /*only_overdraft=*/true);
+}
+
+bool SpaceGrants::covers_cost(const ShardCost& cost) const {
+  return (get_unused_grant(cost.shard_id) - get_unusable_space(cost)).covers(cost.space);
+}
+
+SpaceClaim SpaceGrants::claim_space(const ShardCost& cost) {
+  std::erase_if(claims_, std::mem_fn(&SpaceClaim::weak_type::expired));
+  SpaceClaim claim = std::make_shared<const ShardCost>(cost);
+  claims_.push_back(claim);
+  return claim;
 }
 
 proto::OverdraftState SpaceGrants::get_overdraft_state(ShardId shard_id) const {
@@ -96,7 +123,8 @@ SharedOutcome SpaceGrants::request_space(const ShardCost& cost,
     grant.window = get_minimum(grant.window + grant.window, kMaxWindow);
   }
   ++grant.request_count;
-  const Space required_total = grant.charged_total + grant.held + cost.space +
+  const Space required_total = grant.charged_total + grant.held + get_unusable_space(cost) +
+                               cost.space +
                                (options.covers_earlier_requests ? grant.requested : Space{});
   const Space requested =
       options.covers_earlier_requests ? cost.space - Space{cost.reservation_bytes} : Space{};
@@ -170,7 +198,9 @@ void SpaceGrants::return_grant(ShardId shard_id, const Space& granted_total) {
 
 void SpaceGrants::return_space(ShardId shard_id, const Space& limit) {
   grants_[shard_id].may_top_up = false;
-  if (const Space unused = get_minimum(get_unused_grant(shard_id), limit); unused != Space{}) {
+  const Space claimed = get_claimed_space(shard_id, /*only_overdraft=*/false);
+  if (const Space unused = get_minimum(get_unused_grant(shard_id) - claimed, limit);
+      unused != Space{}) {
     PROBE("client.space_returned");
     charge_grant(shard_id, unused, pipeline_.begin_bookkeeping(true));
     pipeline_.end_mutation();

@@ -2,6 +2,9 @@
 
 #include <absl/container/btree_map.h>
 
+#include <memory>
+#include <vector>
+
 #include "client/lease/inode_allocator.h"
 #include "client/link/shard_requester.h"
 #include "client/overlay/inode.h"
@@ -15,6 +18,10 @@ struct ShardCost {
   uint64_t reservation_bytes = 0;  // The part that fallocate reserves.
   bool may_overdraw = false;       // See proto::SpaceRequest.
 };
+
+// The cost for which an operation has repeated its request. While the claim exists, that much of
+// the grant is not returned. With `may_overdraw`, only costs that may overdraw can use it.
+using SpaceClaim = std::shared_ptr<const ShardCost>;
 
 struct SpaceRequestOptions {
   // The operations of the unanswered requests run first, and consume the same grant.
@@ -32,6 +39,8 @@ class SpaceGrants {
 
   [[nodiscard]] Space get_unused_grant(ShardId shard_id) const;
   [[nodiscard]] Space get_total_unused_grant() const;
+  // Whether the part of the unused grant that `cost` may use covers it.
+  [[nodiscard]] bool covers_cost(const ShardCost& cost) const;
   // From the shard's last reply. It is OVERDRAFT_EXHAUSTED before the first one, and while
   // draw_credit has left too little for further unreserved pages.
   [[nodiscard]] proto::OverdraftState get_overdraft_state(ShardId shard_id) const;
@@ -48,11 +57,12 @@ class SpaceGrants {
   [[nodiscard]] bool draw_credit(const ShardCost& cost);
   // Asks for an unused grant of at least `cost`. The outcome is ENOSPC if the shard refuses.
   SharedOutcome request_space(const ShardCost& cost, const SpaceRequestOptions& options);
+  [[nodiscard]] SpaceClaim claim_space(const ShardCost& cost);
   // Starts to obtain `cost` for an operation that is still waiting for leases.
   void prepare_space(ShardId shard_id, const Space& cost);
-  // Returns the whole unused grant to the shard, which has granted `granted_total`.
+  // Returns the whole unclaimed grant to the shard, which has granted `granted_total`.
   void return_grant(ShardId shard_id, const Space& granted_total);
-  // Returns up to `limit` of the unused grant with the next epoch, and ends the top-ups.
+  // Returns up to `limit` of the unclaimed grant with the next epoch, and ends the top-ups.
   void return_space(ShardId shard_id, const Space& limit);
 
  private:
@@ -72,12 +82,16 @@ class SpaceGrants {
     int request_count = 0;
   };
 
+  [[nodiscard]] Space get_claimed_space(ShardId shard_id, bool only_overdraft) const;
+  // The claims that `cost` must not use.
+  [[nodiscard]] Space get_unusable_space(const ShardCost& cost) const;
   void request_top_up(ShardId shard_id);
 
   ShardRequester& requester_;
   EpochPipeline& pipeline_;
   InodeAllocator& allocator_;
   absl::btree_map<ShardId, Grant> grants_;
+  std::vector<SpaceClaim::weak_type> claims_;
 };
 
 }  // namespace epochfs::client

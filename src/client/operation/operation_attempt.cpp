@@ -281,6 +281,7 @@ Result<LeaseCheck> OperationAttempt::begin_write(InodeId file_id, bool is_write_
 
 Result<void> OperationAttempt::wait_for_leases(const LeaseCheck& check) {
   if (!check.is_satisfied()) {
+    state_.space_claim.reset();  // This wait can outlast a partition.
     depends_on_other_clients_ = true;
     return wait_for_retry();
   }
@@ -289,9 +290,12 @@ Result<void> OperationAttempt::wait_for_leases(const LeaseCheck& check) {
 
 Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs,
                                               bool may_block_page_release) {
-  const auto missing = std::ranges::find_if(costs, [&](const ShardCost& cost) {
-    return !session_->grants.get_unused_grant(cost.shard_id).covers(cost.space);
-  });
+  const SharedOutcome& previous = state_.space_request;
+  if (previous && previous->is_finished()) {
+    state_.space_claim.reset();
+  }
+  const auto missing = std::ranges::find_if_not(
+      costs, std::bind_front(&SpaceGrants::covers_cost, &session_->grants));
   if (missing == costs.end()) {
     return {};
   }
@@ -301,7 +305,6 @@ Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs,
     return {};
   }
   depends_on_other_clients_ = lacks_space_ = true;
-  const SharedOutcome& previous = state_.space_request;
   if (previous && !previous->is_finished()) {
     return wait_for_retry();
   }
@@ -318,6 +321,8 @@ Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs,
   }
   if (previous && previous->error && ++state_.space_refusal_count > 1) {
     PROBE("client.no_space");
+    // The shard recalls no grant while a request waits, so repeated calls would keep it for good.
+    session_->grants.return_grant(missing->shard_id, {});
     return tl::unexpected(*previous->error);
   }
   SpaceRequestOptions options;
@@ -338,6 +343,9 @@ Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs,
     }
   }
   state_.space_recall_number.reset();
+  // Otherwise a recall could take the grant's first part during each request for the rest, and
+  // other operations could use up the overdraft.
+  state_.space_claim = previous ? session_->grants.claim_space(requested) : nullptr;
   state_.space_request = session_->grants.request_space(requested, options);
   if (may_block_page_release) {
     session_->space_recalls.add_blocking_request(state_.space_request);

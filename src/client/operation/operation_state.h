@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/cache/lease_needs.h"
+#include "client/lease/space_grants.h"
 #include "client/link/shard_requester.h"
 #include "client/locks/interrupted_lock_calls.h"
 #include "client/operation/mutation_replay.h"
@@ -32,6 +33,7 @@ struct OperationState {
   InodeId block_inode_id = 0;  // The file of `block_requests`.
   int block_round_count = 0;
   SharedOutcome space_request;
+  SpaceClaim space_claim;
   // The last recall of held space that preceded the refusal of `space_request`.
   std::optional<uint64_t> space_recall_number;
   int space_request_count = 0;
