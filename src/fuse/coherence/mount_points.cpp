@@ -176,21 +176,16 @@ Result<std::optional<EntryReply>> NameCoherence::refuse_revalidation(const Reque
   if (!access && access.error().code == client::kWouldBlock) {
     return tl::unexpected(access.error());
   }
-  const auto is_unmoved = [this, directory_id, parent_id, old_name = std::string(name)] {
-    return inodes_.has_alias(directory_id, parent_id, old_name) &&
-           !watches_.is_updating(directory_id);
-  };
-  const bool has_failed = unmovable_directory_ids_.erase(directory_id) != 0;
-  if (!access || (*access)->parent_ids().empty() || (is_unmoved() && has_failed)) {
+  const bool is_unmoved =
+      inodes_.has_alias(directory_id, parent_id, name) && !watches_.is_updating(directory_id);
+  if (!access || (*access)->parent_ids().empty() ||
+      (is_unmoved && unmovable_directory_ids_.erase(directory_id) != 0)) {
     return std::nullopt;
   }
-  if (is_unmoved()) {
-    post_task([=, this] {
-      watches_.update_access(directory_id, [=, this] {
-        if (is_unmoved()) {
-          unmovable_directory_ids_.insert(directory_id);
-        }
-      });
+  if (is_unmoved) {
+    post_task([this, directory_id] {
+      unmovable_directory_ids_.insert(directory_id);  // Until record_current_path.
+      watches_.update_access(directory_id, [] {});
     });
   }
   PROBE("fuse.revalidation_refused");
@@ -221,6 +216,15 @@ tl::unexpected<Error> NameCoherence::find_mounts(Request& request, std::string_v
         }
         revalidation.has_mounts = std::ranges::any_of(names, is_directory_name) ||
                                   inodes_.has_name_in_subtree(revalidation.directory_id, names);
+        // The directory can have had a third name during the scan, so an earlier result counts too.
+        absl::erase_if(mount_path_ids_, [&](InodeId id) {
+          return inodes_.find_inode(id) == nullptr ||
+                 (id == revalidation.directory_id && !*revalidation.has_mounts);
+        });
+        if (*revalidation.has_mounts && revalidation.is_on_mount_path) {
+          mount_path_ids_.insert(revalidation.directory_id);
+        }
+        revalidation.is_on_mount_path |= mount_path_ids_.contains(revalidation.directory_id);
         resume();
       });
   return tl::unexpected(Error{kPostponed});

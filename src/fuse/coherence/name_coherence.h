@@ -109,6 +109,8 @@ class NameCoherence : CoherenceContext {
   InodeId start_revalidation(Request& request, InodeId parent_id, std::string_view name);
   // Completes `request.revalidation`, whose directory has had `name`, and resumes the request.
   tl::unexpected<Error> find_mounts(Request& request, std::string_view name);
+  // Reports that an update has moved the dentry of the directory to its current path.
+  void record_current_path(InodeId directory_id) { unmovable_directory_ids_.erase(directory_id); }
   // Counts the daemon's own lookups that got EINTR because they would have detached mounts.
   [[nodiscard]] uint64_t get_refused_walk_count() const { return refused_walk_count_; }
   // Fails with ESTALE if the call has received the directory for a name that it has lost.
@@ -116,6 +118,14 @@ class NameCoherence : CoherenceContext {
   // Returns the error for a LOOKUP that has failed with `error`, which keeps the mounts beneath it.
   tl::unexpected<Error> fail_lookup(Request& request, InodeId parent_id, std::string_view name,
                                     const Error& error);
+
+  // mount_moves.cpp
+  // Must succeed before a rename that moves the object of the name.
+  Result<void> prepare_mount_move(Request& request, InodeId parent_id, std::string_view name);
+  [[nodiscard]] bool is_mount_move(const Request& request) const;
+  // Must succeed before the reply to that rename, which has changed the names in `parent_ids`.
+  Result<void> fence_mount_move(Request& request, const std::vector<InodeId>& parent_ids);
+  void finish_mount_move(const Request& request);
 
  private:
   // The fences of one directory.
@@ -157,6 +167,13 @@ class NameCoherence : CoherenceContext {
     bool is_absent = false;         // At the last GETATTR of the parent by that thread.
     bool must_restart = false;      // See keep_mounts. The key then has the moved directory itself.
     std::weak_ptr<Request> waiter;  // That GETATTR. The entry does not expire while it waits.
+  };
+
+  // A rename that may move a directory with mounts beneath it.
+  struct MountMove {
+    std::vector<InodeId> scanned_ids;  // The directories that find_mounts has examined for it.
+    std::vector<InodeId> fenced_ids;
+    bool has_mounts = false;
   };
 
   // names.cpp
@@ -208,6 +225,8 @@ class NameCoherence : CoherenceContext {
   absl::btree_multiset<InodeId> moving_directory_ids_;
   absl::btree_set<InodeId> unmovable_directory_ids_;  // See refuse_revalidation.
   std::vector<Task> move_callbacks_;                  // Run when the next of those has moved.
+  absl::btree_set<InodeId> mount_path_ids_;    // find_mounts has seen them on the path of a mount.
+  std::map<uint64_t, MountMove> mount_moves_;  // By the arrival of the request.
   uint64_t refused_walk_count_ = 0;
   uint64_t moving_lookup_count_ = 0;  // LOOKUP replies that named one of those.
   std::map<std::pair<InodeId, pid_t>, MovedEntry> moved_entries_;  // By parent and thread.

@@ -48,6 +48,18 @@ Result<EntryReply> NameCoherence::look_up_entry(Request& request, client::Operat
       return *reply;
     }
   }
+  // The directory has regained the name, but its dentry has left it. A revalidation moves no
+  // dentry, so it must neither record the name nor give that dentry a timeout.
+  if (child && child->inode_id == old_directory_id &&
+      inodes_.find_inode(old_directory_id) != nullptr &&
+      !inodes_.has_alias(old_directory_id, parent_id, name)) {
+    ASSIGN_OR_RETURN(const bool is_revalidation, revalidates_directory(request, old_directory_id));
+    if (is_revalidation) {
+      record_lookup(*child);
+      replies_.invalidate_attributes(old_directory_id);
+      return EntryReply{.child = *child};
+    }
+  }
   // Another client has moved the root of this mount into a directory that was below it.
   if (child && child->inode_id == root_id_) {
     return make_error(std::errc{ELOOP}, "name={:?} is the root of the mount", name);

@@ -71,7 +71,7 @@ bool WatchUpdater::apply_update(const proto::WatchUpdate& update, const Task& on
   return true;
 }
 
-// From Linux 6.18 on, the kernel can forget a directory that nothing uses, which ends its watch.
+// From Linux 6.18 on, the kernel can forget an unused directory or special file. Its watch ends.
 void WatchUpdater::update_unless_idle(InodeId inode_id, const Task& on_done) {
   const KernelInode& inode = *inodes_.find_inode(inode_id);
   if (!inode.is_reported) {
@@ -81,6 +81,8 @@ void WatchUpdater::update_unless_idle(InodeId inode_id, const Task& on_done) {
   std::vector<UnusedInode> subtree;
   if (inode.is_directory && inode_id != root_id_) {
     subtree = inodes_.list_idle_subtree(inode_id);
+  } else if (special_file_ids_.contains(inode_id)) {
+    subtree.push_back({.inode_id = inode_id});
   }
   if (subtree.empty()) {
     update_access(inode_id, on_done);
@@ -109,6 +111,9 @@ void WatchUpdater::run_access_update(const std::shared_ptr<AccessUpdate>& update
         (result.error().code != client::kWouldBlock && result.error().code != kPostponed)) {
       requests_.finish_request(*update, {});
       answer_access_update(*update);
+      if (update->is_path_current) {
+        names_.record_current_path(update->inode_id);
+      }
       for (const auto& [ids, name] : update->temporary_names) {
         if (!inodes_.has_alias(ids.second, ids.first, name)) {  // Later walks can pass an alias.
           temporary_names_.erase(name);

@@ -225,6 +225,14 @@ Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
   Coherence& coherence = get_adapter(request.handle).get_coherence();
   RETURN_IF_ERROR(
       coherence.get_replies().prepare_removal(request, operation, target.parent_id, target.name));
+  if (!request.is_replayed) {
+    RETURN_IF_ERROR(
+        coherence.get_names().prepare_mount_move(request, source.parent_id, source.name));
+  }
+  if (!request.is_replayed && mode == client::RenameMode::kExchange) {
+    RETURN_IF_ERROR(
+        coherence.get_names().prepare_mount_move(request, target.parent_id, target.name));
+  }
   Result<void> result =
       operation.rename_entry(source.parent_id, source.name, target.parent_id, target.name, mode);
   if (result || operation.get_pending_mutation() != nullptr) {
@@ -247,9 +255,11 @@ Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
                                         target.name, mode == client::RenameMode::kExchange);
     fuse_reply_err(request.handle, 0);
   };
-  const auto reply = [](FuseRequest& current, client::Operation&) {
+  const auto reply = [&coherence, source_id = source.parent_id, target_id = target.parent_id](
+                         FuseRequest& current, client::Operation&) -> Result<void> {
+    RETURN_IF_ERROR(coherence.get_names().fence_mount_move(current, {source_id, target_id}));
     current.reply_to_signal();
-    return Result<void>();
+    return {};
   };
   NamesByDirectory names{{source.parent_id, {source.name}}};
   names[target.parent_id].push_back(target.name);

@@ -6,11 +6,11 @@ namespace epochfs::fuse {
 
 Result<void> wait_for_watchers(FuseRequest& request, const NamesByDirectory& changed_names,
                                const FuseRequest::Body& reply) {
-  if (!request.has_watchers) {
+  FuseAdapter& adapter = get_adapter(request.handle);
+  if (!request.has_watchers && !adapter.get_coherence().get_names().is_mount_move(request)) {
     return {};
   }
   request.is_applied = true;
-  FuseAdapter& adapter = get_adapter(request.handle);
   adapter.get_coherence().get_watches().start_watcher_wait(request, changed_names);
   // Runs as a task, because the body that it replaces must have returned.
   adapter.get_runtime().post_task([&adapter, reply, held = request.get_pointer()] {
