@@ -101,7 +101,6 @@ The third tester's recorders are among the [unmerged changes](unmerged-changes.m
 - `sync(2)` with one mapped store has not run on Linux 7.3, which waits for no write-back of a FUSE mount (bug 3461).
 - By the source of Linux 6.1 and 6.12, reading `wchan` takes `exec_update_lock`, and `is_waiting_for_inode_lock` does that under the handlers' lock.
 - Two concurrent `mount` commands beside a container may stack two mounts, and nothing restarts a killed `unmount-hook` (bugs 3642 and 3643).
-- `getcwd` returns a temporary name within seconds while two mounts rename and exchange directories (compare bug 3403).
 - A refused write that is killed before its REMOVEXATTR leaves `refusal_code` set, so a later truncation with that thread id gets `EINTR`. One seed of an experimental build showed it.
 - By the code, a stalled leader can hand over to a store that 0.4.0 has repaired, while a reference lags only briefly (bug 3681).
 - By the code, the old and the new daemon of one mount point can overwrite each other's `revocations` (bug 3641).
