@@ -106,28 +106,42 @@ run_stage_reproducers() {
     --override-ini junit_logging=out-err
 }
 
-# Usage: start_guest VERSION SHARD
+# Usage: start_guest VERSION SHARD [PYTEST_OPTION...]
 start_guest() {
-  local report_path=$report_directory/$stage-$1-${2%/*}
-  GUEST_TIMEOUT_SECONDS=1200 scripts/run_on_kernel.sh "$1" scripts/test_in_guest.sh "$2" \
+  local report_path=$report_directory/$stage-$1-${#guest_ids[@]}
+  GUEST_TIMEOUT_SECONDS=1200 scripts/run_on_kernel.sh "$1" scripts/test_in_guest.sh "${@:2}" \
     --junit-xml="$report_path.xml" &>"$report_path.log" &
   guest_ids+=("$!")
 }
 
+wait_for_guests() {
+  local guest_id exit_status=0
+  for guest_id in "${guest_ids[@]}"; do
+    wait "$guest_id" || exit_status=1
+  done
+  cat "$report_directory/$stage"-*.log
+  return "$exit_status"
+}
+
 # The periodic test keeps its CPU busy for 60 s, so its guest has fewer instructions per second.
 run_stage_kernels() {
-  local version index shard_count=10 guest_ids=() guest_id exit_status=0
+  local version index shard_count=10 guest_ids=()
   for version in 6.1 6.12; do
     GUEST_ICOUNT_SHIFT=2 start_guest "$version" periodic
     for ((index = 0; index < shard_count; ++index)); do
       start_guest "$version" "$index/$shard_count"
     done
   done
-  for guest_id in "${guest_ids[@]}"; do
-    wait "$guest_id" || exit_status=1
-  done
-  cat "$report_directory/$stage"-*.log
-  return "$exit_status"
+  wait_for_guests
+}
+
+# Runs the tests of the worst bugs, each on one kernel that had the bug.
+run_stage_kernels_smoke() {
+  local guest_ids=()
+  start_guest 6.1 0/1 -k 'test_concurrent_syncs_return or bug3009-syncfs_succeeds_after_abandoned'
+  start_guest 6.12 0/1 -k 'bug3008 or bug3009-syncfs_succeeds_after_daemon_death'
+  start_guest 6.12 0/1 -k umount_loses_queued_write_back--small
+  wait_for_guests
 }
 
 # Usage: run_stages STAGE...

@@ -99,7 +99,6 @@ The third tester's recorders are among the [unmerged changes](unmerged-changes.m
 - One append of 200 KiB through `O_RDWR | O_APPEND | O_DIRECT` did not return for 40 s beside another mount's appends. Over 3,000 further rounds passed.
 - For a few round trips after another mount's truncation within a page, a write by offset through io_uring and `O_RDWR` can give `EINTR`.
 - `sync(2)` with one mapped store has not run on Linux 7.3, which waits for no write-back of a FUSE mount (bug 3461).
-- By the source of Linux 6.1 and 6.12, reading `wchan` takes `exec_update_lock`, and `is_waiting_for_inode_lock` does that under the handlers' lock.
 - Two concurrent `mount` commands beside a container may stack two mounts, and nothing restarts a killed `unmount-hook` (bugs 3642 and 3643).
 - A refused write that is killed before its REMOVEXATTR leaves `refusal_code` set, so a later truncation with that thread id gets `EINTR`. One seed of an experimental build showed it.
 - By the code, a stalled leader can hand over to a store that 0.4.0 has repaired, while a reference lags only briefly (bug 3681).

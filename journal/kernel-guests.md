@@ -12,8 +12,11 @@ The stage first ran two guests with eight emulated CPUs each, and never passed.
 | The periodic write of the relay saved a change that a test expected to be unsaved. | Only the guest of bug 3010 has a periodic write-back. |
 | A store caused five WRITEs in one run, and waited for a paused daemon in another. By the source, a new mount may dirty no page. | The harness sets `min_ratio` in a guest. |
 
-The stage has not yet passed as a whole, so `test.sh` runs it only by name. Its last run had one failure by [bug 3471](bugs/bug-3471-mount-start-hangs-in-guest.md) and one by a race in the
-teardown of a test. It takes about 3,600 s of CPU time on a busy host.
+The stage has passed once as a whole, in 18 minutes on a host with a load of 150 to 400. An earlier run had one failure by
+[bug 3471](bugs/bug-3471-mount-start-hangs-in-guest.md), and one by a race in the teardown of a test, whose name and output were not kept.
+It takes about 3,600 s of CPU time on a busy host, so `test.sh` runs it only by name.
+
+The stage `kernels_smoke` has five tests of bugs 3003, 3008, 3009 and 3056. Its script of bug 3003 stores to 5,000 pages instead of 19,000, and still fails with 0.4.0.
 
 ## What one CPU detects
 
@@ -33,5 +36,3 @@ Each ran once, on a busy host. The unfinished ones reached the host's timeout of
 | Passed on 6.1 | `test_locks.py` without its test of 80,000 rounds, and the scripts `known_large_append_split`, `read_into_mapping_lost_in_chroot`, `locked_write_after_expiry_overwrites_record`, `open_after_completed_chmod_gives_estale` and `polled_io_uring_append_overwrites` |
 | Passed on 6.12 | `read_into_mapping_lost_in_32_bit_program` |
 | Unfinished, without a failure | `test_appends.py` (11 passed), `test_daemon_process.py` (10 passed) and `io_uring_write_zeroes_saved_append` on 6.1; `lease_sweep_discards_direct_read` on 6.12 |
-
-By the source of both kernels, `is_waiting_for_inode_lock` reads `wchan` with the handlers' lock held, and that read waits for an `execve` of the thread. No run has shown a deadlock.

@@ -29,4 +29,4 @@ Each `open` for writing reads `/proc/PID/stat`. A file that io_uring opens as an
 
 ## What remains
 
-The close of such an entry sends nothing, so it does not save other mutations that follow the last change of its file.
+The close of such an entry sends nothing, so it does not save other mutations that follow the last change of its file; see [bug 3662](bug-3662-direct-descriptor-close-loses-rename.md).

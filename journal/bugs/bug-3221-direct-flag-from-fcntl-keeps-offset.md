@@ -34,6 +34,5 @@ Neither applies if the caller's stack shows `__fuse_direct_IO`, as on Linux 7.3,
 ## Cost
 
 On those kernels, such a descriptor cannot rewrite a block through io_uring or `write`, nor read through io_uring. `O_DIRECT` in the `open` avoids that.
-A daemon without root cannot read stacks, so it refuses these calls on every kernel.
 
 [Bug 3469](bug-3469-io-uring-keeps-offset-without-direct-flag.md) has the same cause.

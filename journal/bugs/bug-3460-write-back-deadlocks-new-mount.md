@@ -23,4 +23,4 @@ The daemon answers each WRITE of that page until a store has completed without o
 
 ## Cost
 
-None. The fault can still hold that lock until a worker has answered the early WRITE.
+None. The store has since [moved to a child process](bug-3471-mount-start-hangs-in-guest.md).

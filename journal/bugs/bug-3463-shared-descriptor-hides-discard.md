@@ -15,6 +15,7 @@ On Linux 6.1 and 6.12, six processes that had inherited one descriptor waited in
 ## Why it stays
 
 All callers that wait for one write of the relay return without another request, so the daemon cannot set either error again between them.
+Each error is one flag or one cursor that its first reader consumes. Setting it repeatedly would only race with the callers.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 3468: a local write-back races with `F_SETLEASE`
 
-Status: open.
+Status: partly fixed.
 
 Found by a developer (a model), in the fix of [bug 3241](bug-3241-write-back-breaks-file-lease.md).
 
@@ -12,10 +12,23 @@ An `F_SETLEASE` that races with `syncfs`, or with the `fsync`, `chmod` or move o
 
 The daemon reads `/proc/locks`, and then opens the file for its write-back. No request announces a lease.
 
-## Why it stays
+## Fix
 
-The only write-back without an open drops the pages, which [loses data](bug-3011-local-call-discards-read-into-mapping.md).
+The descriptor has the access mode 3, which counts as neither a reader nor a writer. So no `F_SETLEASE` fails during the write-back.
+A daemon without `CAP_DAC_OVERRIDE` opens a file that it may not write with `O_RDONLY`.
+
+## What remains
+
+A lease that starts between the read of `/proc/locks` and the open is broken; that attempt left it in 4 of 4 runs. `do_dentry_open` calls `break_lease` for every
+access mode, and `sync_file_range` refuses `O_PATH`. The write-backs without an open are worse:
+
+- A drop of the pages [loses data](bug-3011-local-call-discards-read-into-mapping.md).
+- By the source, a duplicate of the program's descriptor would consume its write-back error, and its close takes the lock of the inode.
 
 ## Tests
 
-`tests/reproducers/programs/directory_fsync_races_with_file_lease.py`
+`tests/reproducers/programs/directory_fsync_races_with_file_lease.py`. With `--refusal` it failed 4 of 4 runs before the fix, and passed 24 with it.
+
+## Cost
+
+None.

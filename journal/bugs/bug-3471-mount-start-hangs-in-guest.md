@@ -1,6 +1,6 @@
 # Bug 3471: a mount rarely never becomes ready on Linux 6.12
 
-Status: open.
+Status: open, because the removed cause is unconfirmed.
 
 Found by a developer (a model), in the stage `kernels`, after the fix of [bug 3460](bug-3460-write-back-deadlocks-new-mount.md).
 
@@ -8,15 +8,24 @@ Found by a developer (a model), in the stage `kernels`, after the fix of [bug 34
 
 One of about 300 clusters in guests did not start: a mount was not ready after 102 s, and `cluster up` killed it. No fault. The run kept no log or stack.
 
-## Cause
+## Probable cause
 
-Unknown. One candidate is what remains of bug 3460: the store to an `ErrorFile` waits for an early WRITE with the lock of the daemon's address space.
-If another thread then calls `mmap`, a worker that faults cannot answer. But 75 further clusters started with the trigger of that bug.
+What remained of bug 3460: the store to an `ErrorFile` waited for an early WRITE with the lock of the daemon's address space. Before it reads that WRITE,
+the worker can start a thread of `CpuWorkers`, whose `mmap` needs that lock. That takes a busy CPU at one of its first reviews of the load.
 
-## Fix left to try
+## Change
 
-Store to that page in a child process.
+A child process stores to that page, so no thread of the daemon holds its lock during a request. The stage `kernels` then passed once.
+
+## Failed attempts at a test
+
+About 50 starts of the earlier build had the trigger of bug 3460, and about 20 more had a worker that `ptrace` stepped through its system calls.
+None showed an early WRITE, so none reached the deadlock.
 
 ## Tests
 
 None.
+
+## Cost
+
+One `fork` at the start of the relay, and one for each of its failed saves.

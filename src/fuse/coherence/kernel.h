@@ -61,6 +61,7 @@ struct SystemCall {
   bool is_faulting = false;  // Its stack shows a page fault.
   // Its stack shows the truncate_pagecache_range of a write or fallocate on FUSE.
   bool is_zeroing_pages = false;
+  bool is_waiting_for_inode_lock = false;  // False if its wait function has other uses too.
   bool may_rename = false;  // It may be looking up the source or the target of a rename.
   // It may be looking up the new name of a mkdir, mknod, symlink, link or bind. The kernel does not
   // restart it if that lookup fails.

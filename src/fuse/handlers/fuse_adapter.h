@@ -22,8 +22,9 @@ namespace epochfs::fuse {
 
 struct FuseAdapterOptions {
   bool is_close_durable = true;
-  bool may_poll = false;   // See SaveReplier.
-  std::string state_path;  // A private directory; see WriteBackQueue.
+  bool is_unmount_durable = true;  // Otherwise an unmount waits only for the write-backs.
+  bool may_poll = false;           // See SaveReplier.
+  std::string state_path;          // A private directory; see WriteBackQueue.
   uint64_t max_open_file_count = UINT64_MAX;
   PageExpiry* page_expiry = nullptr;  // Optional. Must outlive the adapter.
   CoherenceOptions coherence;

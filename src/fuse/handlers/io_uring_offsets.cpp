@@ -6,19 +6,28 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "fuse/handlers/handlers.h"
 #include "fuse/process/call_registers.h"
 #include "fuse/process/thread_status.h"
 #include "fuse/process/write_calls.h"
 #include "fuse/transport/thread_state.h"
+#include "system/kernel_release.h"
 
 namespace epochfs::fuse {
 namespace {
 
+// From Linux 6.13 on, io_uring takes the path of O_DIRECT on each direct handle. Linux 7.3 is the
+// first that is known to advance the offset there.
+bool may_keep_offset_without_direct_flag() {
+  const std::pair<int, int> release = system::get_kernel_release();
+  return release >= std::pair(6, 13) && release < std::pair(7, 3);
+}
+
 // A kernel that advances the offset calls __fuse_direct_IO instead of fuse_direct_IO.
 Result<bool> may_keep_offset(FuseRequest& request, const OpenFile& file, int flags) {
-  if (!file.mode.is_direct || (flags & O_DIRECT) == 0) {
+  if (!file.mode.is_direct || ((flags & O_DIRECT) == 0 && !may_keep_offset_without_direct_flag())) {
     return false;
   }
   RequestTracker& requests = get_adapter(request.handle).get_coherence().get_requests();

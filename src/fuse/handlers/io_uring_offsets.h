@@ -6,7 +6,8 @@
 
 // Once fcntl has set O_DIRECT on a direct handle, Linux 6.1 and 6.12 do not advance the offset of a
 // request of io_uring. The next call at the descriptor's offset then repeats that offset, and so
-// does the kernel's continuation of a short transfer. No request shows either case.
+// does the kernel's continuation of a short transfer. No request shows either case. Linux 6.13 to
+// 7.2 do the same without that flag.
 //
 // `flags` are those of the descriptor.
 namespace epochfs::fuse {

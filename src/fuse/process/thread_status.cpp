@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <csignal>
 #include <iterator>
 #include <sstream>
@@ -22,12 +21,6 @@ constexpr uint64_t kNonFatalSignalMask = get_signal_bit(SIGCHLD) | get_signal_bi
                                          get_signal_bit(SIGSTOP) | get_signal_bit(SIGTSTP) |
                                          get_signal_bit(SIGTTIN) | get_signal_bit(SIGTTOU) |
                                          get_signal_bit(SIGURG) | get_signal_bit(SIGWINCH);
-
-// Some kernels show the caller of rwsem_down_write in wchan. None of these callers runs inside a
-// SETATTR, write or fallocate of FUSE.
-constexpr auto kInodeLockWaitFunctions = std::to_array<std::string_view>(
-    {"rwsem_down_write", "chmod_common", "chown_common", "do_truncate", "fuse_file_llseek",
-     "fuse_flush", "fuse_fsync", "vfs_removexattr", "vfs_set_acl", "vfs_setxattr", "vfs_utimes"});
 
 uint64_t read_mask(std::istream& stream) {
   uint64_t mask = 0;
@@ -181,14 +174,6 @@ bool may_be_io_uring_worker(pid_t thread_id) {
 std::optional<uint64_t> read_thread_start_ticks(pid_t thread_id) {
   constexpr int kStartTimeField = 22;
   return read_stat_field(thread_id, kStartTimeField);
-}
-
-bool is_waiting_for_inode_lock(pid_t thread_id) {
-  std::string function_name;
-  system::open_thread_file(thread_id, "wchan") >> function_name;
-  return std::ranges::any_of(kInodeLockWaitFunctions, [&](std::string_view prefix) {
-    return function_name.starts_with(prefix);
-  });
 }
 
 }  // namespace epochfs::fuse

@@ -47,8 +47,6 @@ struct ThreadStatus {
 [[nodiscard]] bool may_be_io_uring_worker(pid_t thread_id);
 // Distinguishes the threads that have had this id. Blocks while the thread is in execve.
 [[nodiscard]] std::optional<uint64_t> read_thread_start_ticks(pid_t thread_id);
-// False if the thread cannot be traced, or if its wait function also sleeps for other reasons.
-[[nodiscard]] bool is_waiting_for_inode_lock(pid_t thread_id);
 
 // The ids on whose objects the capabilities of a thread have an effect.
 struct UserNamespace {

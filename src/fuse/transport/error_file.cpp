@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
@@ -34,23 +36,49 @@ bool is_page_clean(const FileDescriptor& file) {
          status.dirty_count == 0 && status.write_back_count == 0;
 }
 
-// A fault or munmap that waited for a request would hold the lock of the daemon's address space.
-// So the page is read first, and `write_back` must leave it clean. The kernel can also start a
-// write-back during the store, which then waits for it. The store repeats until `is_stored`.
+// Stores to the first page of `file` once, and again for each byte from `socket`. Confirms each
+// store there. Follows the fork of a process with threads, so it makes only async-signal-safe
+// calls.
+[[noreturn]] void serve_stores(int file, int socket) {
+  dup2(socket, STDIN_FILENO);
+  dup2(file, STDOUT_FILENO);
+  close_range(STDOUT_FILENO + 1, UINT32_MAX, 0);  // The FUSE device would prevent an abort.
+  void* const page = mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, STDOUT_FILENO, 0);
+  // A store instruction would raise SIGBUS after an abort.
+  for (char byte = 0; page != MAP_FAILED && madvise(page, 1, MADV_POPULATE_WRITE) == 0 &&
+                      send(STDIN_FILENO, &byte, 1, MSG_NOSIGNAL) == 1 &&
+                      TEMP_FAILURE_RETRY(read(STDIN_FILENO, &byte, 1)) == 1;) {
+  }
+  _exit(0);
+}
+
+// The kernel can start a write-back during the store, whose fault then waits for that WRITE with
+// the lock of its address space. A worker may need that lock before it replies, so a child process
+// stores. The store repeats until `is_stored`. `write_back` precedes the end of the mapping.
 FileDescriptor store_to_page(const MountLocator& locator, uint64_t node_id,
                              absl::FunctionRef<bool()> is_stored,
                              absl::FunctionRef<void(const FileDescriptor&)> write_back) {
   FileDescriptor file = locator.open_file(node_id, node_id, O_RDWR);
-  char byte = 0;
-  void* const page = pread(file.get(), &byte, 1, 0) == 1
-                         ? mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0)
-                         : MAP_FAILED;
-  if (page != MAP_FAILED) {
-    do {
-      madvise(page, 1, MADV_POPULATE_WRITE);  // A store would raise SIGBUS after an abort.
-    } while (!is_stored());
-    write_back(file);
-    munmap(page, 1);
+  std::array<int, 2> ends{};
+  if (!file.is_valid() || socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    return file;
+  }
+  const FileDescriptor socket(ends[0]);
+  const pid_t child_id = fork();
+  if (child_id == 0) {
+    serve_stores(file.get(), ends[1]);
+  }
+  close(ends[1]);
+  for (char byte = 0; TEMP_FAILURE_RETRY(read(socket.get(), &byte, 1)) == 1;
+       send(socket.get(), &byte, 1, MSG_NOSIGNAL)) {
+    if (is_stored()) {
+      write_back(file);
+      break;
+    }
+  }
+  shutdown(socket.get(), SHUT_RDWR);
+  if (child_id > 0) {
+    TEMP_FAILURE_RETRY(waitpid(child_id, nullptr, 0));
   }
   return file;
 }

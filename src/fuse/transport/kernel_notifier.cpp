@@ -65,6 +65,17 @@ bool may_have_file_lease(dev_t device_number, InodeId inode_id) {
   return !locks.eof();
 }
 
+// With O_NONBLOCK, the open fails instead of waiting for the holder of an F_SETLEASE. A descriptor
+// with O_ACCMODE neither reads nor writes, so it prevents no later lease. But it needs both rights.
+FileDescriptor open_for_write_back(const FuseChannel& channel, InodeId inode_id) {
+  const auto open_file = [&](int access_mode) {
+    return channel.get_locator().open_file(inode_id, channel.get_node_id(inode_id),
+                                           access_mode | O_NONBLOCK);
+  };
+  FileDescriptor file = open_file(O_ACCMODE);
+  return file.is_valid() || errno == EWOULDBLOCK ? std::move(file) : open_file(O_RDONLY);
+}
+
 bool is_sleeping_in_notification(pid_t thread_id) {
   return parse_call_registers(read_call_text(thread_id)).value_or(CallRegisters{}).number ==
          SYS_writev;
@@ -139,15 +150,13 @@ void KernelNotifier::invalidate_pages(InodeId inode_id, std::vector<ByteRange> r
   });
 }
 
-// With O_NONBLOCK, the open fails instead of waiting for the holder of an F_SETLEASE. Without all
-// three flags, the kernel may skip pages. The first call can fail for an earlier error.
+// Without all three flags, the kernel may skip pages. The first call can fail for an earlier error.
 void KernelNotifier::write_back_pages(InodeId inode_id, std::function<void(bool)> on_done) {
   submit_job([this, inode_id, on_done = std::move(on_done)]() -> Task {
     if (may_have_file_lease(channel_.get_locator().get_device_number(), inode_id)) {
       return std::bind_front(on_done, false);
     }
-    const auto file = std::make_shared<FileDescriptor>(channel_.get_locator().open_file(
-        inode_id, channel_.get_node_id(inode_id), O_RDONLY | O_NONBLOCK));
+    const auto file = std::make_shared<FileDescriptor>(open_for_write_back(channel_, inode_id));
     const auto write_pages = [&] {
       return sync_file_range(file->get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) == 0;
     };

@@ -72,6 +72,19 @@ constexpr auto kAsynchronousNumbers = std::to_array<int>({SYS_io_submit, SYS_io_
 
 constexpr auto kGetxattrNumbers = std::to_array<int>({SYS_fgetxattr, SYS_getxattr, SYS_lgetxattr});
 
+// Some kernels omit rwsem_down_write from a stack. None of these callers runs inside a
+// SETATTR, write or fallocate of FUSE.
+constexpr auto kInodeLockWaitFunctions = std::to_array<std::string_view>(
+    {"rwsem_down_write", "chmod_common", "chown_common", "do_truncate", "fuse_file_llseek",
+     "fuse_flush", "fuse_fsync", "vfs_removexattr", "vfs_set_acl", "vfs_setxattr", "vfs_utimes"});
+
+// Each line of `stack` has an address, a space and a function. The first is the wait function.
+bool is_inode_lock_stack(std::string_view stack) {
+  const std::string_view function = stack.substr(stack.find(' ') + 1);
+  return std::ranges::any_of(kInodeLockWaitFunctions,
+                             [&](std::string_view prefix) { return function.starts_with(prefix); });
+}
+
 // The stack identifies the calls of io_uring and of 32-bit programs, which have no native number.
 DataChange classify_data_change(const SystemCall& call, const CallRegisters& registers,
                                 std::string_view stack) {
@@ -291,6 +304,7 @@ SystemCall read_system_call(pid_t thread_id) {
   call.is_zeroing_pages =
       absl::StrContains(stack, "truncate_") && absl::StrContains(stack, "fuse_") &&
       (absl::StrContains(stack, "_fallocate") || absl::StrContains(stack, "_write_iter"));
+  call.is_waiting_for_inode_lock = is_inode_lock_stack(stack);
   const bool is_splice = std::ranges::count(kSpliceNumbers, number) != 0;
   const bool has_source = is_splice || std::ranges::count(kReadNumbers, number) != 0;
   call.is_read = (has_source || std::ranges::count(kAsynchronousNumbers, number) != 0 ||

@@ -37,39 +37,44 @@ std::string make_call_text(const Thread& thread) {
                                                    : "426 0 0 0 0 0 0 0 0";
 }
 
+std::string make_stack_text(const Thread& thread) {
+  if (thread.is_clearing_gap) {
+    return "truncate_pagecache_range\nfuse_file_write_iter";
+  }
+  if (thread.is_reading_page) {
+    return thread.is_reading ? "fuse_read_folio\nfilemap_read+\nfuse_file_read_iter"
+                             : "fuse_read_folio";
+  }
+  if (thread.is_invalidating_pages) {
+    return "invalidate_inode_pages2_range\nfuse_do_getattr\ndo_statx";
+  }
+  if (thread.is_reading) {
+    return "filemap_read+\nfuse_file_read_iter";
+  }
+  if (thread.is_writing) {
+    return thread.interface == CallInterface::k32Bit ? "fuse_file_write_iter\n vfs_write+"
+                                                     : "fuse_file_write_iter";
+  }
+  // Directed tests use a native thread without a call number as a truncation of unknown kind.
+  if (thread.is_truncating && thread.interface != CallInterface::kNative) {
+    return "fuse_simple_request\n do_truncate+";
+  }
+  return thread.is_in_path_walk ? "fuse_permission\nlink_path_walk" : "fuse_simple_request";
+}
+
 std::optional<std::string> make_thread_file(const Thread& thread, std::string_view name) {
   if (name == "syscall") {
     return thread.is_runnable ? "running" : make_call_text(thread);
   }
   if (name == "stack") {
-    if (thread.is_clearing_gap) {
-      return "truncate_pagecache_range\nfuse_file_write_iter";
-    }
-    if (thread.is_reading_page) {
-      return thread.is_reading ? "fuse_read_folio\nfilemap_read+\nfuse_file_read_iter"
-                               : "fuse_read_folio";
-    }
-    if (thread.is_invalidating_pages) {
-      return "invalidate_inode_pages2_range\nfuse_do_getattr\ndo_statx";
-    }
-    if (thread.is_reading) {
-      return "filemap_read+\nfuse_file_read_iter";
-    }
-    if (thread.is_writing) {
-      return thread.interface == CallInterface::k32Bit ? "fuse_file_write_iter\n vfs_write+"
-                                                       : "fuse_file_write_iter";
-    }
-    // Directed tests use a native thread without a call number as a truncation of unknown kind.
-    if (thread.is_truncating && thread.interface != CallInterface::kNative) {
-      return "fuse_simple_request\n do_truncate+";
-    }
-    return thread.is_in_path_walk ? "fuse_permission\nlink_path_walk" : "fuse_simple_request";
-  }
-  if (name == "wchan" && !thread.is_runnable && thread.wait_reason == "semaphore") {
-    return "rwsem_down_write_slowpath";
+    const bool waits_for_lock = !thread.is_runnable && thread.wait_reason == "semaphore";
+    return (waits_for_lock ? "[<0>] rwsem_down_write_slowpath\n" : "") + make_stack_text(thread);
   }
   if (name == "fdinfo/0") {
     return fmt::format("flags: 0{:o}\n", thread.descriptor_flags);
+  }
+  if (name == "statm") {
+    return "1";
   }
   if (name == "stat") {
     return fmt::format("{} (program) {} 1 1 1 0 -1 0 0 0 0 0 0 0 0 0 20 0 1 0 {}", thread.id,

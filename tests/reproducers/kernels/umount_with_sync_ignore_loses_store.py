@@ -3,6 +3,7 @@
 Trigger: a program maps a file, closes it, stores to the mapping and unmaps it. The mount is then
 unmounted with umount(2). The daemon is paused meanwhile, as on a busy machine.
 Expected: another mount reads the store, like every other change that precedes an unmount.
+With --bind, the last mount is a bind mount. With --no-loop, the daemons get no loop device.
 With --control, the mount has the default sync mode.
 """
 
@@ -10,18 +11,28 @@ import ctypes
 import mmap
 import os
 import signal
+import sys
 import threading
 
 from support.cluster import start_cluster
 from support.files import LIBC, read_file, write_file
+from support.processes import run_command
 from support.runner import IS_CONTROL, run_reproducer
 
 
 def run_case():
     options = ["--servers=1", "--shards=1", "--edges=0", "--rtt=1ms"]
+    if "--no-loop" in sys.argv:
+        run_command("mount", "--bind", "/dev/null", "/dev/loop-control")
     with start_cluster(*options, "-o", f"sync={'auto' if IS_CONTROL else 'ignore'}") as cluster:
         write_file(cluster.get_path(0, "table"), b"old")
-        descriptor = os.open(cluster.get_path(0, "table"), os.O_RDWR)
+        mount_path = cluster.get_path(0)
+        if "--bind" in sys.argv:
+            mount_path = str(cluster.work_directory / "bind")
+            os.mkdir(mount_path)
+            run_command("mount", "--bind", cluster.get_path(0), mount_path)
+            assert LIBC.umount2(cluster.get_path(0).encode(), 0) == 0
+        descriptor = os.open(f"{mount_path}/table", os.O_RDWR)
         LIBC.mmap.restype = ctypes.c_void_p
         protection = mmap.PROT_READ | mmap.PROT_WRITE
         address = LIBC.mmap(None, 3, protection, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
@@ -30,7 +41,7 @@ def run_case():
         cluster.send_signal("mount-0", signal.SIGSTOP)
         threading.Timer(2, cluster.send_signal, ("mount-0", signal.SIGCONT)).start()
         assert LIBC.munmap(ctypes.c_void_p(address), 3) == 0
-        assert LIBC.umount2(cluster.get_path(0).encode(), 0) == 0
+        assert LIBC.umount2(mount_path.encode(), 0) == 0
         return b"new", read_file(cluster.get_path(1, "table"))
 
 

@@ -3,12 +3,14 @@
 Trigger: no fault. A process has a file open with O_RDWR, reads it, and repeatedly takes and
 releases a write lease. Another process repeats fsync on a directory of the same mount.
 Expected: each F_SETLEASE succeeds and no lease is broken, because no other program opens the file.
+With --refusal, only a failed F_SETLEASE counts.
 Control: the fsync is left out.
 """
 
 import fcntl
 import os
 import signal
+import sys
 import time
 
 from support.cluster import start_cluster
@@ -30,7 +32,8 @@ def run_case():
         write_file(cluster.get_path(0, "file"), b"x" * PAGE_BYTES)
         cluster.start_caller(repeat_fsync, cluster.get_path(0, "unrelated"))
         outcomes = set()
-        signal.signal(signal.SIGIO, lambda *_: outcomes.add("SIGIO"))
+        break_outcome = "ok" if "--refusal" in sys.argv else "SIGIO"
+        signal.signal(signal.SIGIO, lambda *_: outcomes.add(break_outcome))
         descriptor = os.open(cluster.get_path(0, "file"), os.O_RDWR)
         deadline = time.monotonic() + DURATION_SECONDS
         while outcomes <= {"ok"} and time.monotonic() < deadline:

@@ -3,12 +3,14 @@
 Trigger: no fault, one process. It sets O_DIRECT on descriptors with O_WRONLY and O_RDWR | O_APPEND.
 It writes at the descriptor's offset through io_uring and write, and reads through io_uring.
 Expected: each call fails or has the result of ext4. Calls that repeat no offset succeed.
-Control: fcntl sets no flag.
+With --no-flag, fcntl sets no flag, which shows the same from Linux 6.13 on.
+Control: fcntl sets no flag, and no call may fail.
 """
 
 import fcntl
 import mmap
 import os
+import sys
 
 from support.files import BLOCK_BYTES, PAGE_BYTES, get_outcome, read_file, write_file
 from support.io_uring import IORING_OP_WRITE, Ring
@@ -17,11 +19,12 @@ from support.runner import IS_CONTROL, run_on_mounts
 CURRENT_OFFSET = -1
 IOSQE_ASYNC = 16
 MAY_REFUSE = "EPOCHFS_GUEST_KERNEL" in os.environ and not IS_CONTROL
+DIRECT_FLAG = 0 if IS_CONTROL or "--no-flag" in sys.argv else os.O_DIRECT
 
 
 def open_file(path, flags):
     descriptor = os.open(path, flags | os.O_CREAT)
-    fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | (0 if IS_CONTROL else os.O_DIRECT))
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | DIRECT_FLAG)
     return descriptor
 
 
