@@ -100,7 +100,6 @@ The third tester's recorders are among the [unmerged changes](unmerged-changes.m
 - For a few round trips after another mount's truncation within a page, a write by offset through io_uring and `O_RDWR` can give `EINTR`.
 - `sync(2)` with one mapped store has not run on Linux 7.3, which waits for no write-back of a FUSE mount (bug 3461).
 - Two concurrent `mount` commands beside a container may stack two mounts, and nothing restarts a killed `unmount-hook` (bugs 3642 and 3643).
-- A refused write that is killed before its REMOVEXATTR leaves `refusal_code` set, so a later truncation with that thread id gets `EINTR`. One seed of an experimental build showed it.
 - By the code, a stalled leader can hand over to a store that 0.4.0 has repaired, while a reference lags only briefly (bug 3681).
 - By the code, the old and the new daemon of one mount point can overwrite each other's `revocations` (bug 3641).
 - The limits 69, 81, 314, 356, 368, 500 and 651 have no expected failure, and neither have the open bugs 3469 and 3471.

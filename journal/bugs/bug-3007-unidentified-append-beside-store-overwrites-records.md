@@ -1,6 +1,6 @@
 # Bug 3007: unidentified append beside store overwrites records
 
-Status: partly fixed. [Bug 3507](bug-3507-append-beside-store-still-loses-record.md) remains.
+Status: fixed. Its script also found [bug 3507](bug-3507-append-beside-store-still-loses-record.md).
 
 Found by an independent tester (a model), in 0.4.0.
 

@@ -196,6 +196,9 @@ class PageCacheRace : public testing::TestWithParam<int> {
   void check_preempted_extension(CallInterface interface);
   bool is_misplaced_append_visible(bool has_faulted, bool has_own_handle);
   void check_store_during_misplaced_append(const Task& after_store);
+  std::string store_during_append(Task Thread::* pause_hook, const Task& extend_file,
+                                  const Task& before_store);
+  void append_on_other_mount();
 
   // Reads while the truncating thread has received its reply and has not applied it.
   void check_read_during_truncation() {
@@ -476,6 +479,183 @@ void PageCacheRace::check_store_during_misplaced_append(const Task& after_store)
   });
   join_threads();
   EXPECT_EQ(remote_.read_file("/d/file").value(), "saaabc");
+}
+
+// The append sleeps in `pause_hook` during `extend_file`, which must append "b" and raise the
+// kernel's size. `before_store` follows its copy. Returns the final content.
+std::string PageCacheRace::store_during_append(Task Thread::* pause_hook, const Task& extend_file,
+                                               const Task& before_store) {
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, 4)); });
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file"), "aaaa");  // Ends the reservation of the pages.
+  bool is_extended = false;
+  bool is_filled = false;
+  const auto wait_for_fill = [&] { get_scheduler().wait_until("fill", [&] { return is_filled; }); };
+  bool is_admitted = false;
+  bool is_copied = false;
+  bool is_stored = false;
+  start_thread(0ms, [&](Thread& thread) {
+    thread.system_call = fmt::format("{} 0 0 1 0 0", SYS_write);
+    thread.before_copy = [&] {
+      is_admitted = thread.is_faulting_in_buffer = true;
+      wait_for_fill();
+      thread.is_faulting_in_buffer = false;
+    };
+    thread.*pause_hook = [&, next = thread.*pause_hook] {
+      get_scheduler().wait_until("extension", [&] { return is_extended; });
+      if (next) {
+        next();
+      }
+    };
+    thread.after_copy = [&] {
+      is_copied = true;
+      get_scheduler().wait_until("store", [&] { return is_stored; });
+    };
+    file_.handle->info.flags |= O_APPEND;
+    EXPECT_THAT(write_file(file_, 0, "c"), Succeeds());
+  });
+  start_thread(0ms, [&](Thread& thread) {
+    get_scheduler().wait_until("admission", [&] { return is_admitted; });
+    thread.system_call = "-1 1 1";  // A page fault.
+    EXPECT_EQ(load_byte(0), 'a');
+    is_filled = true;
+    get_scheduler().wait_until("copy", [&] { return is_copied; });
+    before_store();
+    store_byte(0, 's');
+    write_back_pages(file_.get_inode(), kAllPageIndexes);
+    is_stored = true;
+  });
+  cluster_.run_for(kSchedulingDelay);
+  extend_file();
+  is_extended = true;
+  start_thread(0ms, [](Thread&) {});  // Makes the scheduler check its conditions.
+  join_threads();
+  return remote_.read_file("/d/file").value();
+}
+
+void PageCacheRace::append_on_other_mount() {
+  ASSERT_OK(remote_.write_file("/d/file", 4, "b"));
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(stat_file(file_)); });
+  EXPECT_TRUE(
+      cluster_.get_world().run_until([&] { return file_.get_inode().get_size_bytes() == 5; }, 5s));
+  cluster_.run_for(kSchedulingDelay);
+}
+
+TEST_P(PageCacheRace, AnAppendThatSleepsThroughARecallOverwritesNoRecord) {
+  EXPECT_EQ(
+      store_during_append(&Thread::before_copy, [&] { append_on_other_mount(); }, [] {}), "saaabc");
+}
+
+TEST_P(PageCacheRace, AnAppendBesideARefreshOfTheModeOverwritesNoRecord) {
+  const auto extend_during_refresh = [&] {
+    ASSERT_OK(remote_.set_attributes("/d/file", {.mode = 0600}));
+    start_thread(0ms, [&](Thread&) { ASSERT_OK(stat_file(file_)); });
+    const std::string name = fmt::format("refresh_attributes({:x})", file_.get_inode().id);
+    ASSERT_TRUE(cluster_.get_world().run_until([&] { return find_thread(name) != nullptr; }, 5s));
+    find_thread(name)->scheduling_delay = 5 * kSchedulingDelay;
+    ASSERT_OK(remote_.write_file("/d/file", 4, "b"));
+    EXPECT_TRUE(cluster_.get_world().run_until([&] { return find_thread(name) == nullptr; }, 5s));
+    cluster_.run_for(kSchedulingDelay);
+    EXPECT_EQ(file_.get_inode().get_size_bytes(), 5);
+  };
+  EXPECT_EQ(store_during_append(&Thread::before_announcement, extend_during_refresh, [] {}),
+            "saaabc");
+}
+
+TEST_P(PageCacheRace, AMisplacedAppendBesideAGetxattrOverwritesNoRecord) {
+  const auto call_getxattr = [&] {
+    get_scheduler().get_current_thread().system_call = fmt::format("{} 0 0 0 0 0", SYS_fgetxattr);
+    EXPECT_FALSE(request_capabilities(file_.get_inode()));
+  };
+  EXPECT_EQ(store_during_append(
+                &Thread::before_announcement, [&] { append_on_other_mount(); }, call_getxattr),
+            "saaabc");
+}
+
+// The first page fault locks the page of the append, and its fill follows a read's GETATTR.
+TEST_P(PageCacheRace, AReadBesideTheFirstPageFaultDoesNotShowAMisplacedAppend) {
+  extend_on_other_mount();
+  bool is_admitted = false;
+  const auto wait_for_admission = [&] {
+    get_scheduler().wait_until("admission", [&] { return is_admitted; });
+  };
+  start_thread(0ms, [&](Thread& thread) {
+    thread.before_announcement = [&] { get_scheduler().sleep_for(kSchedulingDelay); };
+    thread.before_copy = [&] {
+      is_admitted = true;
+      get_scheduler().sleep_for(kSchedulingDelay);
+    };
+    thread.after_copy = [&] { get_scheduler().sleep_for(kSchedulingDelay); };
+    file_.handle->info.flags |= O_APPEND;
+    EXPECT_THAT(write_file(file_, 0, "c"), Succeeds());
+  });
+  start_thread(1ms, [&](Thread& thread) {
+    ASSERT_OK(stat_file(file_));  // Raises the kernel's size.
+    ASSERT_OK(stat_file(file_));  // Stores the time, whose change would drop the page.
+    wait_for_admission();
+    get_scheduler().sleep_for(kSchedulingDelay / 2);
+    thread.system_call = "-1 1 1";  // A page fault.
+    EXPECT_EQ(load_byte(0), 'a');
+  });
+  start_thread(0ms, [&](Thread& thread) {
+    wait_for_admission();
+    thread.scheduling_delay = 2ms;  // After the fill, the append runs first.
+    for (int index = 0; index < 20; ++index) {
+      ASSERT_EQ(read_file(file_, 1, 1), "b");
+      get_scheduler().sleep_for(1ms);
+    }
+  });
+  join_threads();
+}
+
+TEST_P(PageCacheRace, TheRefusalOfAKilledAppendDoesNotFailALaterThreadWithItsId) {
+  start_thread(0ms, [&](Thread& thread) {
+    thread.system_call = "-1 1 1";  // A page fault.
+    EXPECT_EQ(load_byte(0), 'a');
+  });
+  join_threads();
+  extend_on_other_mount();
+  const uint64_t refusal_count = get_probe_counter("fuse.append_refused");
+  Thread* appender = nullptr;
+  start_thread(0ms, [&](Thread& thread) {
+    appender = &thread;
+    file_.handle->info.flags |= O_APPEND;
+    EXPECT_FALSE(write_file(file_, 0, "c"));
+    thread.signal = Signal::kNone;
+    ++thread.start_ticks;
+    get_scheduler().sleep_for(kSchedulingDelay);
+    EXPECT_THAT(write_file(file_, 0, "d"), Succeeds());
+  });
+  ASSERT_TRUE(cluster_.get_world().run_until(
+      [&] { return get_probe_counter("fuse.append_refused") > refusal_count; }, 5s));
+  appender->signal = Signal::kFatal;
+  join_threads();
+}
+
+// The write has locked its last page. A job drops its first one, and sleeps on that lock.
+TEST_P(PageCacheRace, AStoreToARefilledPageDoesNotZeroAWriteThatBlocksAnEarlierJob) {
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, 1)); });
+  join_threads();
+  fill_first_page();
+  const std::string data(kPageBytes, 'b');
+  bool is_copied = false;
+  bool is_stored = false;
+  start_thread(0ms, [&](Thread& thread) {
+    thread.after_copy = [&] {
+      is_copied = true;
+      get_scheduler().wait_until("store", [&] { return is_stored; });
+    };
+    ASSERT_OK(write_file(file_, 1, data));
+    ASSERT_OK(sync_file(file_));
+  });
+  ASSERT_TRUE(cluster_.get_world().run_until([&] { return is_copied; }, 5s));
+  mount_.get_coherence().get_pages().drop_pages(file_.get_inode().id, fuse::kAllPages, nullptr);
+  start_thread(kSchedulingDelay, [&](Thread&) {
+    store_byte(0, 's');
+    is_stored = true;
+  });
+  join_threads();
+  EXPECT_TRUE(remote_.read_file("/d/file").value() == 's' + data);
 }
 
 TEST_P(PageCacheRace, AWriteBackThatOvertakesAMisplacedAppendOmitsItsBytes) {

@@ -28,6 +28,8 @@ namespace {
 // Each drop in exclude_readers admits further fills, which read-aheads can request without end.
 constexpr uint8_t kMaxDropCount = 200;
 
+bool is_fill(const Request& request) { return request.kind == RequestKind::kPageFill; }
+
 }  // namespace
 
 Result<bool> WriteCoherence::announce_write(Request& request, client::Operation& operation,
@@ -73,7 +75,13 @@ Result<bool> WriteCoherence::admit_announcement(Request& request, client::Operat
 bool WriteCoherence::is_ready_for_write(client::Operation& operation, InodeId inode_id) {
   const std::optional<client::InodeView> view = operation.peek_attributes(inode_id);
   if (!view || !view->is_status_leased || attributes_.would_resize(*view) ||
-      resizes_.find_refresh_resize(inode_id) != nullptr) {
+      resizes_.find_refresh_resize(inode_id) != nullptr || attributes_.is_raising_size(inode_id)) {
+    return false;
+  }
+  // Only the next holder of the inode's lock may replace that announcement.
+  if (const Resize* write = resizes_.find_announced_write(inode_id);
+      write != nullptr &&
+      (write->is_misplaced || write->has_unknown_data || write->has_outlasted_lease)) {
     return false;
   }
   const auto state = append_states_.find(inode_id);
@@ -155,14 +163,16 @@ Result<bool> WriteCoherence::prepare_announced_write(Request& request, client::O
   if (const AppendState& state = append_states_[inode_id];
       is_append && attributes_.would_resize(view) && state.raise_sequence == 0 &&
       !state.has_size_waiter && !may_have_readers && !attributes_.is_raising_size(inode_id) &&
-      !pages_.may_have_pages(inode_id) &&
-      !requests_.has_held_request(
-          inode_id, [](const Request& other) { return other.kind == RequestKind::kPageFill; })) {
+      !pages_.may_have_pages(inode_id) && !requests_.has_held_request(inode_id, is_fill) &&
+      state.reading_thread_ids.size() == state.reading_thread_ids.count(request.thread_id)) {
     record_size(inode, view.get_size_bytes());
     record_announcement(request, inode_id, inode.min_size_bytes, /*is_misplaced=*/true);
     return true;
   }
   RETURN_IF_ERROR(attributes_.confirm_size(request, operation, inode_id));
+  if (attributes_.is_raising_size(inode_id)) {  // A refresh can confirm the size before its record.
+    return requests_.wait_for_activity(request, inode_id);
+  }
   AppendState& state = append_states_[inode_id];
   request.may_be_misplaced |= state.raise_sequence != 0 &&
                               request.data_change != DataChange::kAtOffset &&
@@ -336,7 +346,17 @@ void WriteCoherence::refuse_announced_write(const Request& request, InodeId inod
   AppendState& state = append_states_[inode_id];
   state.refused_thread_id = request.thread_id;
   state.refusal_code = code;
+  state.refusal_sequence = request.arrival_sequence;
   replies_.record_reply(request, 0, inode_id);
+  // A killed call sends no REMOVEXATTR, and a later thread can get its id.
+  if (request.holds_inode_lock) {
+    kernel_.pass_inode_lock(inode_id, [this, inode_id, sequence = state.refusal_sequence] {
+      if (const auto current = append_states_.find(inode_id);
+          current != append_states_.end() && current->second.refusal_sequence == sequence) {
+        current->second.refusal_code = {};
+      }
+    });
+  }
 }
 
 std::errc WriteCoherence::take_refusal(InodeId inode_id, pid_t thread_id) {
@@ -379,7 +399,19 @@ void WriteCoherence::record_announcement(const Request& request, InodeId inode_i
 void WriteCoherence::record_raised_size(InodeId inode_id) {
   expire_outdated_sizes(inode_id);
   const KernelInode* inode = inodes_.find_inode(inode_id);
-  if (inode == nullptr || inode->mappable_count == 0 || inode->former_size_filter == 0) {
+  if (inode == nullptr || inode->mappable_count == 0) {
+    return;
+  }
+  // A call that has slept through a recall may be an append, and then has an outdated offset too.
+  if (const Resize* write = resizes_.find_announced_write(inode_id);
+      write != nullptr && write->has_outlasted_lease &&
+      inode->reported.size_bytes > write->size_bytes &&
+      !requests_.has_held_request(
+          inode_id, [](const Request& other) { return other.kind == RequestKind::kCachedWrite; })) {
+    PROBE("fuse.stalled_write_overtaken");
+    resizes_.set_unknown_data(inode_id, true);
+  }
+  if (inode->former_size_filter == 0) {
     return;
   }
   // The lock has been free since an update raised the kernel's size to this one.
@@ -411,6 +443,12 @@ Result<void> WriteCoherence::follow_announced_write(Request& request,
     PROBE("fuse.request_follows_misplaced_append");
     append_states_[view.inode_id].has_size_waiter = true;
     resizes_.watch_announced_write(view.inode_id);
+    // The append may sleep on a fill, and copies its data as soon as that is answered.
+    if (request.kind == RequestKind::kOther && request.file_id == 0 &&
+        requests_.has_held_request(view.inode_id, is_fill)) {
+      request.resize_sequence = 0;  // Repeats the check for a stall.
+      return requests_.poll_request(request);
+    }
     RETURN_IF_ERROR(resizes_.follow_resize(request, view.inode_id, write));
   }
   // An unknown call that waits may hold the lock, so that an earlier announcement cannot end.

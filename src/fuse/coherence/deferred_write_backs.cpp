@@ -97,6 +97,10 @@ Result<void> WriteCoherence::follow_overtaken_append(Request& write_back) {
     resizes_.end_announced_write(inode_id);  // The next holder of the lock hides its return.
     return {};
   }
+  if (call.data_change == DataChange::kAtOffset) {
+    resizes_.set_unknown_data(inode_id, false);
+    return {};
+  }
   if (!call.is_faulting || !recalls_.is_draining(inode_id, Drain::Phase::kPages)) {
     write_back.resize_sequence = 0;  // Repeats the check for a stall.
     return requests_.poll_request(write_back);

@@ -43,6 +43,7 @@ struct Resize {
   bool keeps_size = false;                     // That reply has the kernel's size, under a lease.
   bool is_misplaced = false;                   // It is an announced append at an outdated size.
   bool has_unknown_data = false;               // It may have copied bytes that no WRITE has shown.
+  bool has_outlasted_lease = false;            // Another client may have resized the file since.
   uint64_t probed_sequence = 0;                // `request_sequence` at the last probe.
   uint64_t stored_size_bytes = 0;              // See follow_local_extension.
   bool has_loaded_buffer = false;              // See load_write_buffer.
@@ -107,6 +108,9 @@ class ResizeTracker : CoherenceContext {
     locked_resizes_.at(inode_id).punch = punch;
   }
   void set_unknown_data(InodeId inode_id, bool is_unknown);
+  // `write` was appended at another offset, and its call may copy a further part.
+  void expect_misplaced_part(const Request& write);
+  void record_lost_lease(InodeId inode_id);
   void set_unknown_range(InodeId inode_id, bool is_unknown);
   void record_lost_session();
   // Makes drains wait briefly for the next write of the file, which may repeat a refused one.

@@ -129,9 +129,10 @@ class WriteCoherence : CoherenceContext {
     uint64_t raise_sequence = 0;   // Of the last raise_size, until the inode's lock has been free.
     std::vector<pid_t> informed_thread_ids;     // They were in another call after that raise_size.
     absl::btree_set<pid_t> reading_thread_ids;  // They may be in a cached read; see record_reader.
-    bool has_size_waiter = false;  // A misplaced append has delayed the refresh of the size.
-    pid_t refused_thread_id = 0;   // Its next append precedes a drain.
-    std::errc refusal_code{};      // For the REMOVEXATTR that this thread has yet to send.
+    bool has_size_waiter = false;   // A misplaced append has delayed the refresh of the size.
+    pid_t refused_thread_id = 0;    // Its next append precedes a drain.
+    std::errc refusal_code{};       // For the REMOVEXATTR that this thread has yet to send.
+    uint64_t refusal_sequence = 0;  // Of the refused GETXATTR.
   };
 
   // The page fills of a mappable file since its last cached WRITE.

@@ -57,19 +57,6 @@ Result<fuse_file_info> send_open(Inode& inode, int flags) {
   return fuse_file_info{.keep_cache = 1, .noflush = 1};
 }
 
-// cap_inode_need_killpriv ignores an error. The fixed delay of a directed test starts after it.
-Result<FuseReply> request_capabilities(Inode& inode) {
-  Thread& thread = inode.machine.scheduler.get_current_thread();
-  const Duration scheduling_delay = std::exchange(thread.scheduling_delay, {});
-  Result<FuseReply> reply = inode.machine.connection.send_request(
-      fmt::format("GETXATTR {:x}", inode.id),
-      [inode_id = inode.id](const auto& operations, fuse_req_t request) {
-        operations.getxattr(request, inode_id, "security.capability", 0);
-      });
-  thread.scheduling_delay = std::max(thread.scheduling_delay, scheduling_delay);
-  return reply;
-}
-
 // cap_inode_killpriv.
 Result<FuseReply> remove_capabilities(Inode& inode) {
   return inode.machine.connection.send_request(
@@ -269,6 +256,19 @@ Result<void> write_through_pages(const File& file, uint64_t offset, std::string_
 bool is_writable(const File& file) { return (file.handle->info.flags & O_ACCMODE) == O_RDWR; }
 
 }  // namespace
+
+// cap_inode_need_killpriv ignores an error. The fixed delay of a directed test starts after it.
+Result<FuseReply> request_capabilities(Inode& inode) {
+  Thread& thread = inode.machine.scheduler.get_current_thread();
+  const Duration scheduling_delay = std::exchange(thread.scheduling_delay, {});
+  Result<FuseReply> reply = inode.machine.connection.send_request(
+      fmt::format("GETXATTR {:x}", inode.id),
+      [inode_id = inode.id](const auto& operations, fuse_req_t request) {
+        operations.getxattr(request, inode_id, "security.capability", 0);
+      });
+  thread.scheduling_delay = std::max(thread.scheduling_delay, scheduling_delay);
+  return reply;
+}
 
 Result<File> open_file(Machine& machine, std::string_view path, int flags) {
   return retry_if_stale([&](bool is_forced) -> Result<File> {

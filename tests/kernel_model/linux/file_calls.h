@@ -23,6 +23,8 @@ struct File {
 
 // `flags` are those of open(2). A file is created with mode 0666.
 Result<File> open_file(Machine& machine, std::string_view path, int flags);
+// The GETXATTR for the size of the file capabilities.
+Result<FuseReply> request_capabilities(Inode& inode);
 // The part of close(2) that sends FLUSH. RELEASE follows the destruction of the File.
 Result<void> flush_file(const File& file);
 Result<void> sync_file(const File& file);

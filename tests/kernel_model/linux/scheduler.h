@@ -58,6 +58,7 @@ struct Thread {
   bool is_truncating = false;            // Its stack has a frame of do_truncate.
   CallInterface interface = CallInterface::kNative;
   bool is_clearing_gap = false;        // It is in the truncate_pagecache_range of a write.
+  bool is_faulting_in_buffer = false;  // Its write sleeps in handle_mm_fault.
   bool is_invalidating_pages = false;  // It is in the invalidate_inode_pages2 of a statx.
 
   // Owned by Scheduler.

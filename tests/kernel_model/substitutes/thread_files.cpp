@@ -41,6 +41,9 @@ std::string make_stack_text(const Thread& thread) {
   if (thread.is_clearing_gap) {
     return "truncate_pagecache_range\nfuse_file_write_iter";
   }
+  if (thread.is_faulting_in_buffer) {
+    return "handle_mm_fault\nfuse_file_write_iter";
+  }
   if (thread.is_reading_page) {
     return thread.is_reading ? "fuse_read_folio\nfilemap_read+\nfuse_file_read_iter"
                              : "fuse_read_folio";
