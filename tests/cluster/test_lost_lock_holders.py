@@ -186,8 +186,11 @@ def test_a_descriptor_on_another_mount_makes_no_holder(start_cluster):
     assert (other_mount / "directory").is_dir()
 
 
-@pytest.mark.skipif(
-    tuple(map(int, os.uname().release.split(".")[:2])) < (6, 9), reason="needs PIDFD_THREAD"
+@pytest.mark.xfail(
+    tuple(map(int, os.uname().release.split(".")[:2])) < (6, 9),
+    raises=OSError,
+    strict=True,
+    reason="bug 368: the kernel lacks PIDFD_THREAD",
 )
 def test_another_descriptor_in_a_private_table_makes_no_holder(start_cluster):
     def create_directory():

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -333,6 +334,8 @@ TEST_P(FullFileSystemWithSpareFile, AnAsynchronousWriteBeyondTheOverdraftChanges
     EXPECT_LT(std::ranges::count(remote_.read_file(get_path(0)).value(), 'w'), 8 * kMiB);
     cluster_.run_for(60s);
     EXPECT_GT(get_probe_counter("fuse.exposed_write_waits_for_space"), 0);
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(files_[0].get_inode().lock.has_writer()) << "bug 651",
+                            "bug 651");
     ASSERT_OK(remote_.set_attributes("/d/spare", {.size_bytes = 0}));
   });
 }

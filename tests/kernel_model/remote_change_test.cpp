@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <chrono>
@@ -89,6 +90,26 @@ TEST_P(RemoteChange, ALoadOfTheLastPageSucceedsBesideAShrinkAndAnExtension) {
     });
   });
   ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 1}));
+  join_thread();
+}
+
+// The thread has the reply to its SETATTR, and gets no CPU to apply it.
+TEST_P(RemoteChange, AWriteDoesNotWaitForAPreemptedTruncation) {
+  ASSERT_OK(remote_.create_file("/d/file", "aa"));
+  start_thread([&] { file_ = open_file(machine_, "d/file", O_WRONLY).value(); });
+  join_thread();
+  Thread& thread = start_thread([&] { ASSERT_OK(truncate_file(file_, 1)); });
+  SimulatedWorld& world = cluster_.get_world();
+  ASSERT_TRUE(world.run_until(
+      [&] { return file_.get_inode().is_write_back_blocked && !thread.is_runnable; }, 1s));
+  thread.scheduling_delay = 10s;
+  ASSERT_TRUE(world.run_until([&] { return thread.is_runnable; }, 1s));
+  thread.scheduling_delay = {};
+
+  const Duration start_time = world.get_elapsed_time();
+  EXPECT_TRUE(remote_.write_file("/d/file", 0, "b"));
+  const Duration write_duration = world.get_elapsed_time() - start_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(write_duration, 5s) << "bug 356", "bug 356");
   join_thread();
 }
 

@@ -434,6 +434,17 @@ TEST_F(OrphanBeneathLargeAcls, IsReadableBeneathSeventeen) {
   EXPECT_LT(count_ancestor_bytes(), kMiB);
 }
 
+// The user passes /a only through its group id, and /a/a only through its user id.
+TEST_F(OrphanBeneathLargeAcls, IsReadableIfSummarizedAncestorsAdmitDifferentIds) {
+  const std::string path = commit_directories(18) + "/file";
+  const std::string value = make_large_acl(kUserId);
+  const client::ExtendedAttributeChange acl{kAccessAclName, value};
+  ASSERT_OK(owner.set_attributes("/a/a", {.group_id = kOtherGroupId, .extended_attribute = acl}));
+  const Result<std::string> content = read_by_id(user, make_orphan(path));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(content, testing::Not(FailsWith(kEacces))) << "bug 314",
+                          "bug 314");
+}
+
 TEST_F(OrphanBeneathLargeAcls, IsDeniedIfASummarizedAncestorWasClosed) {
   const std::string path = commit_directories(18) + "/file";
   commit_file(0, path, 0644, "public");
