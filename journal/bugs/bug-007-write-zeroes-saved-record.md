@@ -1,6 +1,6 @@
 # Bug 7: a write past the old end zeroes a saved record
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # Bug 9: a store just after a hole punch is lost
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # Bug 11: a direct read into a mapping loses pages
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by an independent tester (a model).
 

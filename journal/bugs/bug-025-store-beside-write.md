@@ -1,6 +1,6 @@
 # Bug 25: a store beside a `write` is lost or undoes it
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by a reviewer (a model) who read the code and the journal.
 

@@ -46,7 +46,9 @@ Three more were rejected from the source of Linux 6.1:
   failed.
 - Refusing shared writable mappings would break linkers and SQLite on every mount without root.
 
-## What remains
+## What remained without root
+
+Such a daemon is now [refused](../root-only-daemon.md), and the test is gone.
 
 Without root, both calls start the write-back of mapped stores, but return about one round trip before its
 save. `msync` and `fsync`

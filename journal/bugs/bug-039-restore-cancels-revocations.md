@@ -47,3 +47,7 @@ admit that credential in both cases, or refuse it in both.
 
 A new file and a new service id on servers. Older servers refuse that service, and the leader retries
 each second.
+
+## Test of what remains
+
+That of [bug 102](bug-102-restore-after-edge-replacement.md#test-of-what-remains), for a copy without a plan.

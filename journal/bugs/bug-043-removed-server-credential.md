@@ -1,6 +1,6 @@
 # Bug 43: a removed server's credential could not be revoked
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # Bug 58: a lost lock goes unreported
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # Bug 61: open files lose their protection after an expiry
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 ## Found by
 

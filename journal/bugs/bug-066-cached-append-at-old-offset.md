@@ -1,6 +1,6 @@
 # Bug 66: a cached append briefly replaces another mount's record
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # Bug 69: a lookup of a renamed directory's old name detaches the mounts beneath it
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by an independent tester (a model).
 
@@ -29,3 +29,7 @@ Some lookups of the old name that start before the rename has returned; see bug 
 ## Limit
 
 See [bug 500](bug-500-lookup-during-rename-detaches-mounts.md#limit).
+
+## Test of what remains
+
+That of bug 500.

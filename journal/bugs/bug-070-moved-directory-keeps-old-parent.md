@@ -1,6 +1,6 @@
 # Bug 70: a moved directory keeps its old parent
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by an independent tester (a model).
 

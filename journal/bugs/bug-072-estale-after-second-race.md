@@ -1,6 +1,6 @@
 # Bug 72: a call gives `ESTALE` after its one restart
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by a reviewer (a model) who read the code and the journal.
 

@@ -1,6 +1,6 @@
 # Bug 88: a lost lock or a cut affects unrelated processes
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # Bug 91: a mount whose virtual machine was paused uses expired leases
 
-Status: open.
+Status: a limit.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # Bug 92: the remaining differences that the kernel causes
 
-Status: open.
+Status: a limit.
 
 The developers (models) recorded it as a limit. The rows of the tables "Across mounts" and "Calls that the kernel
 completes alone" in `docs/posix.md` that have no number of their own, and the durations that can decide a result in

@@ -1,6 +1,6 @@
 # Bug 109: one lookup that waits for a cut office blocks its sibling trees
 
-Status: open.
+Status: a limit.
 
 ## Found by
 

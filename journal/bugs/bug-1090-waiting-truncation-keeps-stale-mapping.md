@@ -58,3 +58,8 @@ blocks are in memory. A truncation of any other file with an `O_RDWR` descriptor
 `tests/reproducers/faults/waiting_rename_keeps_stale_mapping.py --sync-always --truncate` and `WaitingTruncation.KeepsNoStalePageAfterTheExpiry` were
 expected failures. `SucceedsAfterAnOutageOfAllServers` still passes, and `KeepsNoStalePageIfItsCallIsUnknown` covers the error.
 `StoreOverdraft.CreditCoversTheLastPageOfAnExtendingTruncationInACut` covers the credit.
+
+## Test of what remains
+
+No expected failure exists. The call must lose a race for its grant between two requests, with an exhausted overdraft credit, and no run has shown that
+([bug 3365](bug-3365-extension-that-waits-for-space-gives-eio.md)). `KeepsNoStalePageIfItsCallIsUnknown` reaches the same `EIO` by another trigger.

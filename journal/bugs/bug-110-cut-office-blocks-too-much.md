@@ -1,6 +1,6 @@
 # Bug 110: a cut office blocks more than it was changing
 
-Status: partly fixed.
+Status: partly fixed. The rest is open.
 
 ## Found by
 

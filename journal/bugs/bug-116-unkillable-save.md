@@ -1,6 +1,6 @@
 # Bug 116: an exiting writer on an isolated mount survives `SIGKILL`
 
-Status: open.
+Status: a limit.
 
 ## Found by
 

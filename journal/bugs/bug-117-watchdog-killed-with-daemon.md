@@ -1,6 +1,6 @@
 # Bug 117: callers can hang if the watchdog is killed with the daemon
 
-Status: open.
+Status: a limit.
 
 ## Found by
 

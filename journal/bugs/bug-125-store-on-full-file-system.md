@@ -1,6 +1,6 @@
 # Bug 125: a store on a full file system is accepted and discarded
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # Bug 146: patches and compaction use space that no grant or --disk-limit covers
 
-Status: partly fixed.
+Status: partly fixed. The rest is open.
 
 Found by an independent tester (a model).
 

@@ -30,3 +30,4 @@ None.
 ## Limit
 
 In a user namespace that maps 65534 but not the new owner, `statx` cannot tell the two apart.
+The daemon now [refuses](../root-only-daemon.md) to run in a user namespace, so that case is unreachable.

@@ -52,3 +52,7 @@ Each election of shard 0 creates a map version, and a file write for each replic
 A history that only releases before 0.3.0 have continued has no origin, and its map can equal that of a member that was down during the upgrade.
 [`epochfs restore`](../cluster-ids.md) gives the restored cluster another cluster id, which excludes such a disk.
 `MapHistory.OfAnOlderReleaseDivergesFromARestoredOne` was an expected failure, and passes with that id.
+
+## Test of what remains
+
+That of [bug 102](bug-102-restore-after-edge-replacement.md#test-of-what-remains), for a copy without a plan.

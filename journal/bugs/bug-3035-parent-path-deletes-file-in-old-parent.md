@@ -28,4 +28,5 @@ Each call with a relative path inside that directory waits for the blocking call
 
 ## What remains
 
-`getcwd` sends no request. After a failed move, a symlink that contains `..` still leads to the old parent.
+`getcwd` sends no request. By the code, a symlink that contains `..` still leads to the old parent after a failed move. No run has shown that: on a restricted mount,
+such a symlink gave `EACCES` after a move beneath a directory of mode 0700 or 0711, and no other way to make the move fail was tried.

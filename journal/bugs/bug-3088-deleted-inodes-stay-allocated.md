@@ -1,6 +1,6 @@
 # Bug 3088: deleted inodes stay allocated
 
-Status: partly fixed.
+Status: partly fixed. The rest is open.
 
 Found by an independent tester (a model), in 0.4.0.
 

@@ -41,3 +41,7 @@ entries before the limit was raised, and passes with 8,000.
 ## Cost
 
 Each unlink beneath such ACLs sends them to the servers.
+
+## Test of what remains
+
+`OrphanBeneathLargeAcls.IsReadableIfSummarizedAncestorsAdmitDifferentIds` is an expected failure.

@@ -1,6 +1,6 @@
 # Bug 3280: other mounts wait for a machine that sleeps with its session
 
-Status: partly fixed.
+Status: partly fixed. The rest is open.
 
 Found by a reviewer (a model), as the cost of the fix of bug 3070.
 

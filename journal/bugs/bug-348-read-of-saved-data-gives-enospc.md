@@ -1,6 +1,6 @@
 # Bug 348: a read of saved data fails with `ENOSPC`
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by an independent tester (a model).
 
@@ -23,3 +23,7 @@ None.
 ## What remains
 
 A page that is stored only in part, once stores have used the overdraft; see [bug 125](bug-125-store-on-full-file-system.md).
+
+## Test of what remains
+
+That of bug 125.

@@ -1,6 +1,6 @@
 # Bug 356: a process of low priority blocks a recall
 
-Status: partly fixed.
+Status: partly fixed. The rest is open.
 
 Found by an independent tester (a model).
 
@@ -24,9 +24,6 @@ for a thread that is preempted in a system call.
 with it. With `--unprivileged` it shows the bug. That case is not in `bugs.txt`, because one run then left two
 unkillable callers, as in bug 117. Its result also depends on how little CPU time the scheduler gives that process.
 
-The expected failure is `tests/reproducers/sharing/unprivileged_appends_wait_for_idle_priority_process.py`. It stops after
-a stall of 8 s, before any expiry, and lets all calls return. A thread that is preempted in a system call has no test.
-
 ## Cost
 
 The daemon preempts such a thread every 100 ms.
@@ -37,5 +34,6 @@ Only the thread that is preempted inside a system call remains, and it has no sc
 `request_wait_answer` (fs/fuse/dev.c), and reports nothing. So no daemon can avoid the wait for a thread that has a reply. The wait for an
 unrelated thread is not a limit of the kernel: it comes from `run_after_all_threads`, which proves that a resize is stalled.
 
-It has no expected failure. A script would have to preempt a thread at a chosen point of a system call, and then deny it every CPU. `SCHED_IDLE` leaves it a
-share, and a frozen cgroup stops a thread only on its way back to user mode. No test in the kernel model was tried.
+`RemoteChange.AWriteDoesNotWaitForAPreemptedTruncation` in the kernel model is an expected failure for a thread that has a reply. The wait for an unrelated thread has none.
+A script would have to preempt a thread at a chosen point of a system call, and then deny it every CPU. `SCHED_IDLE` leaves it a
+share, and a frozen cgroup stops a thread only on its way back to user mode.

@@ -1,6 +1,6 @@
 # Bug 367: a cut office blocks a file that it has only read
 
-Status: open.
+Status: a limit.
 
 ## Found by
 

@@ -67,4 +67,5 @@ So such a process counts as a holder. The opposite assumption would let a real h
 
 ## Test of what remains
 
-The kernel of CI has `PIDFD_THREAD`, so no test can fail there. `test_another_descriptor_in_a_private_table_makes_no_holder` is skipped before Linux 6.9.
+`test_another_descriptor_in_a_private_table_makes_no_holder` is an expected failure before Linux 6.9. It got `EIO` in one run under `scripts/run_on_kernel.sh 6.1`.
+CI runs it only on the host's kernel, which has `PIDFD_THREAD`.

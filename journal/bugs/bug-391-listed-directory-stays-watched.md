@@ -1,6 +1,6 @@
 # Bug 391: one listing makes each later rename of a directory wait
 
-Status: partly fixed.
+Status: partly fixed. The rest is open.
 
 Found by an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # Bug 392: a cut office delays directory renames in an unrelated tree
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by an independent tester (a model).
 

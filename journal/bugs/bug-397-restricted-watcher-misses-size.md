@@ -1,6 +1,6 @@
 # Bug 397: a restricted mount misses an append after a `chmod` or rename
 
-Status: a limit of FUSE and P3.
+Status: partly fixed. The rest is open.
 
 Found by an independent tester (a model).
 

@@ -41,3 +41,7 @@ One scan of the mount tables in `/proc` for the first lookup of each known direc
 In Linux 6.12, `fuse_dentry_revalidate` (`fs/fuse/dir.c`) keeps a dentry only for the same node id, `ENOMEM` or `EINTR`. After the
 right answer, `lookup_fast` (`fs/namei.c`) calls `d_invalidate` (`fs/dcache.c`), which detaches the mounts wherever the dentry is
 by then. A revalidation and a new lookup send the same request.
+
+## Test of what remains
+
+`tests/reproducers/programs/old_name_above_mount_gives_eintr.py` is an expected failure, and a race. It showed the `EINTR` in 12 of 12 runs, and its control passed.

@@ -1,6 +1,6 @@
 # Bug 504: a directory keeps its old path while its mount renames another one
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # Bug 507: a lock waiter overtakes earlier ones after a brief lock on its mount
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 ## Found by
 

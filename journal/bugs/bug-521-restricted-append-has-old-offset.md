@@ -1,6 +1,6 @@
 # Bug 521: under a separate lock file, a write overwrites another mount's record
 
-Status: a limit of FUSE and P3.
+Status: partly fixed. The rest is open.
 
 Found by an independent tester (a model).
 

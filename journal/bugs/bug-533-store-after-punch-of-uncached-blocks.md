@@ -1,6 +1,6 @@
 # Bug 533: a store after a punch of uncached blocks is lost
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by an independent tester (a model).
 
@@ -25,3 +25,7 @@ run with it.
 ## Cost
 
 A few more downloads.
+
+## Test of what remains
+
+That of bug 9.

@@ -28,3 +28,7 @@ addresses for a map. A mount that lists no restored server still waits, as in an
 ## Cost
 
 None.
+
+## Test of what remains
+
+That of [bug 102](bug-102-restore-after-edge-replacement.md#test-of-what-remains), for a copy without a plan.

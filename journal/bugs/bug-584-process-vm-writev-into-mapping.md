@@ -1,6 +1,6 @@
 # Bug 584: data of `process_vm_writev` in a shared mapping is lost
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # Bug 597: a dead mount's later epoch is readable before its rename reaches a kernel
 
-Status: open.
+Status: a limit.
 
 Found by an independent tester (a model) who tested the fix of bug 543.
 

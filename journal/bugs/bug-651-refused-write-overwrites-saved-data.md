@@ -72,3 +72,7 @@ asynchronous one. Its tests named `*ChangesOnlyItsCount` store during a write wi
 A write across the end of the file makes one more attempt, and returns a short count even if no page is dirty. Each cached
 write to a file that may have holes reads `/proc`. A refused write with an unknown range asks for space once more.
 A write that waits beyond the overdraft holds the lock of its inode until more than the overdraft is freed, or until it is killed.
+
+## Test of what remains
+
+`AnAsynchronousWriteBeyondTheOverdraftChangesOnlyItsCount` has an expected failure: after 2 minutes, the write still holds the lock of its inode.

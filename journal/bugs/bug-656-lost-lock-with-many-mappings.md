@@ -1,6 +1,6 @@
 # Bug 656: a lost lock beside many descriptors blocks the mount
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # Bug 664: `getcwd` returns the path of a directory that another mount has removed
 
-Status: open.
+Status: a limit.
 
 Found by an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # Bug 665: `/proc/PID/exe` keeps the old name of a file that another mount has renamed
 
-Status: open.
+Status: a limit.
 
 Found by an independent tester (a model).
 

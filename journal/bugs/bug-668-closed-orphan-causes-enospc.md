@@ -1,6 +1,6 @@
 # Bug 668: ENOSPC just after another mount has closed a deleted file
 
-Status: open.
+Status: a limit.
 
 Found by an independent tester (a model).
 

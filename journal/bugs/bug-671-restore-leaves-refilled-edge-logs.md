@@ -29,3 +29,7 @@ has the same log and gets the same requests after a restore as from a copy whose
 
 `tests/reproducers/operator/restore_leaves_refilled_edge_logs.py` was an expected failure, and passes with a plan.
 `Restore.AdminDiscardOnACopyKeepsTheEdgeLogOfASessionThatUsedALaterState` checks that the original keeps its epochs.
+
+## Test of what remains
+
+That of [bug 102](bug-102-restore-after-edge-replacement.md#test-of-what-remains), for a copy without a plan.

@@ -1,6 +1,6 @@
 # Bug 675: a waiting `rename` blocks a directory that another mount has moved
 
-Status: open.
+Status: a limit.
 
 Found by an independent tester (a model).
 

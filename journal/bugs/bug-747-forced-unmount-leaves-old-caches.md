@@ -1,6 +1,6 @@
 # Bug 747: `umount -f` of a busy mount leaves outdated caches
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by an independent tester (a model).
 

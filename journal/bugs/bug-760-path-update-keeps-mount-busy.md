@@ -1,6 +1,6 @@
 # Bug 760: an unused mount is busy beside another mount's renames
 
-Status: partly fixed.
+Status: fixed, except for a limit.
 
 Found by an independent tester (a model).
 
