@@ -102,7 +102,6 @@ The third tester's recorders are among the [unmerged changes](unmerged-changes.m
 - Two concurrent `mount` commands beside a container may stack two mounts, and nothing restarts a killed `unmount-hook` (bugs 3642 and 3643).
 - By the code, a stalled leader can hand over to a store that 0.4.0 has repaired, while a reference lags only briefly (bug 3681).
 - By the code, the old and the new daemon of one mount point can overwrite each other's `revocations` (bug 3641).
-- The limits 69, 81, 314, 356, 368, 500 and 651 have no expected failure, and neither have the open bugs 3469 and 3471.
 - By the code, `StoredChangeSet::load_data` aborts the daemon on a read error of the state directory, and can block its event loop on a hung disk (bug 3640).
 
 ## Testers of the later fixes
@@ -123,6 +122,16 @@ A developer (a model) ran these.
 | One flipped bit in another block on each of five replicas, and then `fsck` | Both files were right, and no replica was discarded. |
 | A build of GoogleTest and its samples, with 8 random bits flipped in the tables and blob files of one of three servers, which led during the build; 3 runs | Another mount read the same tree, and objects and programs equal to a local build's, also with that server as the leader afterwards. `fsck` was clean after the repairs. |
 | 8 rounds of write errors and a hang of 12 or 25 s on ext4 disks of 400 MB, beside a writer; a further run of write errors on one disk | No `ENOSPC`. In each run one disk lost 43 MiB, the size of the ballast. After the second run, `e2fsck` freed an inode with those blocks. That leak is the likely cause of the earlier `ENOSPC`. |
+
+## Three leads that are no bugs
+
+An independent tester (a model) reported them, and a developer (a model) checked them.
+
+| Lead | Result |
+|---|---|
+| `ENOSPC` took 11 s beside a paused writer | Reproduced: 11.0 and 12.0 s, against 0.05 s without the pause. Each request skips that writer after 5 s, but `wait_for_space` fails a call only at its second refusal, which follows the commit of the mount's deletions. The manual now gives the sum. |
+| Servers and edges abort with `EMFILE` | The tester lowered `RLIMIT_NOFILE` of running nodes to at most the number of their open descriptors. A node that cannot open its log stops as in a crash, and systemd restarts it. Connections cannot cause that, because they leave a quarter of the limit to files (`test_descriptor_limit.py`). It was read from the logs and the code, and not run again. |
+| 150 to 190 MiB were accepted after one of three servers had restarted on a full disk | Reproduced twice. Another program had also taken the released ballast, so the server waited in its start. Like a stopped server, it then sets no limit, and the other two committed everything: `flush` succeeded, and the saved files were intact. With two or three full disks, or if the released ballast was still free, nothing was accepted (6 cases). Saves would wait, without a loss, if a second server failed before the first had space. |
 
 ## New seeds of the cluster simulator
 
