@@ -62,6 +62,40 @@ TEST(StoreOverdraft, CreditOutlastsOtherSessionsStoresAndALeaderChange) {
               FailsWith(std::errc::no_space_on_device));
 }
 
+// The overdraft can cover the bytes of a request that waits, and so leave only its inode.
+TEST(StoreOverdraft, WriteBacksBesideARefusedCreationEnd) {
+  for (Duration delay = 0ms; delay < 400ms; delay += 5ms) {
+    SimulatedCluster cluster({.shard_count = 1, .edge_count = 0, .capacity_bytes = 60 * kKiB});
+    TestClient& client = cluster.add_client();
+    const InodeId inode_id = client.create_file("/file").value();
+    ASSERT_OK(client.set_attributes("/file", {.size_bytes = kGiB}));
+    const auto write_back = [&](Operation& operation, uint64_t offset) {
+      return operation.write_data(inode_id, offset, "x", {.is_write_back = true});
+    };
+    ASSERT_OK(client.run_attempt(
+        [&](Operation& operation) { return write_back(operation, kBlockBytes - 1); }));
+    // This refusal returns the granted inodes.
+    ASSERT_THAT(client.write_file("/file", kMiB, "x"), FailsWith(std::errc::no_space_on_device));
+    ASSERT_OK(client.flush_mutations());
+    const auto large_write = client.start_attempt(
+        [&](Operation& operation) { return write_back(operation, (2 * kBlockBytes) - 1); });
+    cluster.run_for(delay);
+    // The request of the second operation includes the cost of the first.
+    const auto creation = client.start_attempt([](Operation& operation) {
+      return operation.create_object(kRootInodeId, "new", {.type = proto::FILE_TYPE_REGULAR})
+          .map([](const auto&) {});
+    });
+    const auto small_write = client.start_attempt(
+        [&](Operation& operation) { return write_back(operation, 2 * kBlockBytes); });
+    cluster.run_for(10s);
+    SCOPED_TRACE(fmt::format("delay_ns={}", delay.count()));
+    ASSERT_TRUE(*large_write && *small_write && *creation);
+    ASSERT_OK(**large_write);
+    ASSERT_OK(**small_write);
+    EXPECT_THAT(**creation, FailsWith(std::errc::no_space_on_device));
+  }
+}
+
 // The edges save the write-backs, and the shard's next leader applies them without a request.
 TEST(StoreOverdraft, CreditCoversWriteBacksThroughoutACut) {
   constexpr uint64_t kBlockCount = kStoreOverdraftBytes / 2 / kBlockBytes;

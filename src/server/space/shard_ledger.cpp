@@ -202,9 +202,11 @@ PoolClient::Demand ShardLedger::get_demand() const {
     const Space required = get_required_space(waiter);
     return !accounts_.get_free_space().covers(required) && get_obtainable_space().covers(required);
   });
-  const Space required =
-      get_required_space(servable == waiters_.end() ? waiters_.front() : *servable) +
-      accounts_.get_overdrawn_space();
+  Space required = get_required_space(servable == waiters_.end() ? waiters_.front() : *servable);
+  // An overdraft may have granted all bytes of the waiter. Its inodes are obtainable without more.
+  if (required.bytes != 0) {
+    required += accounts_.get_overdrawn_space();
+  }
   Space desired = required;
   for (const Waiter& waiter : waiters_) {
     // Twice the amount lets the shard serve the session's next request alone.
