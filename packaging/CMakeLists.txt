@@ -27,7 +27,8 @@ install(FILES completion.bash DESTINATION share/bash-completion/completions RENA
 install(FILES alerts.yml DESTINATION share/epochfs)
 install(FILES ${manual} DESTINATION share/man/man1)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/epochfs)
-install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/epochfs)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md ${PROJECT_SOURCE_DIR}/README.md
+        DESTINATION share/doc/epochfs)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "epochfs maintainers <maintainers@epochfs.example>")

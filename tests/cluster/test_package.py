@@ -237,7 +237,8 @@ def test_a_forced_unmount_leaves_no_pages_to_open_files(prefix, shared_cluster, 
 
 
 def test_package_includes_the_known_issues_and_the_changelog(prefix):
-    assert {"known-issues.md", "CHANGELOG.md"} <= set(os.listdir(prefix / "share/doc/epochfs"))
+    expected_names = {"README.md", "known-issues.md", "CHANGELOG.md"}
+    assert expected_names <= set(os.listdir(prefix / "share/doc/epochfs"))
 
 
 @needs_root
