@@ -227,4 +227,40 @@ The reviewer also read the changes of `src/`, and found no break of the rolling 
 - Two daemons of one mount point can overwrite each other's stored revocations.
 - A `umount` from outside the daemon's PID namespace can stop waiting for its save beside an unrelated `umount -l`.
 
-Its proposals for four scripts are the [unmerged change](unmerged-changes.md) `review-fixes`.
+Commit 99e0b8ff has its proposals for four scripts, and the fix of the first defect.
+
+## Fifth review
+
+A developer (a model) read the changes from 06ec6cb6 to 86901ae2, except its own 5713af50. It wrote none of them, and ran nothing for this review.
+
+### Objections of the fourth review
+
+| Objection | State |
+|---|---|
+| `status_of_revoked_mount_blames_servers.py` | Settled by 99e0b8ff. The report must name the revocation. |
+| `RetiredLogDoesNotReplaceACompleteOne` | Unchanged, but `tests/raft/raft_log_test.cpp` tests the server's condition alone. |
+| The three scripts that read a status once | They poll since 99e0b8ff; see below. |
+| `fsck_misses_damage_of_replaced_store.py`, `stores_to_unread_pages_during_punch_lost.py`, `ancestor_outage_makes_append_exceed_size_limit.py`, and the scripts of bugs 3504 and 3505 | Unchanged. |
+
+### Weaker than before
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| 8553e1d9 | `indirect_holders_of_lost_lock_write.py` | The case `orphan_of_other_session` has a live session leader. Its old steps must succeed only before the open, as `earlier_daemon`. | The old case was right: an unrelated daemon that starts after the open now gets `EIO`. That false error is the recorded cost of bug 3521, whose daemon has the same entries in `/proc`. No test shows it. The four other new cases that must pass are stricter. |
+| 7da92492 | `restore_after_edge_replacement_hangs.py --without-plan` | It kills both mounts before the copy starts. | A change of schedule, in an expected failure. Justified: a running daemon could end the recovery by chance, so the strict mark was wrong. The assertion and the case with a plan are unchanged. No test now starts a copy without a plan beside this script's running mounts. |
+| 99e0b8ff | `mount_status_calls_damaged_replica_healthy.py`, `crash_after_remount_is_not_reported.py`, `status_follows_missed_server.py` | They poll for 30 s, instead of one read after 3 s, 8 s and 0 s. | A change of limits. Justified: each bug gave a permanent wrong report, and the expected values are unchanged. The third script still fails on a first report that names a wrong server. A late report now passes. |
+
+### As strict or stricter
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| 0980eba6 | `test_kernel_forgets_files_that_another_mount_removed` | `O_PATH` descriptors keep the 50 inodes until they are counted. | Equal. The count must still fall by 50, and the descriptors are closed before the removal. As before, the kernel's own reclaim could satisfy that. |
+| 197db4ce | `DamagedFileTest` | Its two cases of `FORMAT` are deleted. | They required bug 3687. `DamagedOrMissingFormatFileRetiresNothing` is stricter: the log and the store must survive. It flips one bit instead of overwriting the file, which fails the same checksum. |
+| 715b37dd | `tests/promises` | The readers also try their own mount's trees. There is one more guard method, and a fifth of the cycles use three new ones. | Stricter for leaks, and each earlier read keeps its rules and its rate. Each earlier method gets 30% fewer cycles. The new reads may give any `ESTALE`, which is wider than bug 3406, so they cannot detect a false one. |
+| 6ab01a3b | `SpilledEpochs.ReachTheServersAfterTheCut` | Its set-up is a fixture. | Equal, with the same steps and assertions. |
+| c94485cf | `test_configured_metrics_address_must_be_free` | The mount point is a sibling of the state directory. | Equal. The old layout is now refused (bug 3646). |
+| 0d81175b, cebaaea3 | The model's `/proc` files | The wait for a semaphore shows in `stack` instead of `wchan`. `statm` and a fault in the buffer are new. | They follow the kernel and the daemon. Only the scan for a waiting `umount` still reads `wchan`, and the model has no unmount. No rule of the checker changes, and the model makes no further random draw. |
+| 0d81175b | Four scripts of unmounts, io_uring and `F_SETLEASE` | They have more variants. | The default cases are unchanged. `--refusal` ignores a broken lease, which stays the expected failure of bug 3468. |
+| 8ff3431d, 58d53cab | `TrustCluster`, `FakeLedger`, the model's `FuseChannel` | They have new parameters and methods. | Equal. |
+| Several | The scripts of bugs 3462, 3467, 3470, 3503, 3506, 3507, 3521, 3534, 3535 and 3544 | They were expected failures, and must now pass. | Stricter. Those of bugs 3467, 3503, 3506, 3507 and 3544 were races, so one pass is weak evidence, and one failure is a defect. |
+| Several | `test.sh` | The stage `kernels_smoke` runs five of the guests' tests. | Equal. It runs only when it is named, so CI still checks no guest's test. |

@@ -25,5 +25,3 @@ git show "$(git log -1 --format=%h --diff-filter=A -- drafts/tester-record-check
 
 The same command restores `tester-racing-recorders`, which checks locks, access and cuts beside racing calls, and `last-page-reads`, the unfinished fix of
 [bug 410](bugs/bug-410-preempted-read-returns-padding.md). The latter also has early versions of changes that are merged.
-
-`review-fixes` makes three scripts poll, makes a fourth stricter, and keeps a retired log beside a replacement without entries (bug 3340). It passed `test.sh` except for bug 3507.
