@@ -21,7 +21,7 @@ Unknown now means related, unless something proves otherwise:
 
 - A handle records the time of its open, and at its first lock call the caller's cgroup. A *detached* process counts if it has started since, in that cgroup. It is detached if it may be an
   orphan, and no other live process leads its group or session. A session leader may be an orphan if its parent is an init process or has another cgroup. So services and later logins continue.
-- A mapping counts unless its process or an ancestor has opened another handle. Beneath the lock's opener, it also takes a descriptor of the lock in the same session to excuse it.
+- A mapping counts unless its process or an ancestor has opened another handle. Beneath the lock's opener, it also takes a descriptor of the lock in the same session to excuse it. [Bug 3648](bug-3648-mapping-beside-other-handle-keeps-lost-lock.md) narrows that.
 
 A background job reads the start times and cgroups, because `/proc/PID/stat` blocks during an `execve`.
 

@@ -101,6 +101,22 @@ def test_only_the_descriptor_of_a_lost_lock_makes_a_holder(start_cluster, descri
         (mount / "directory").mkdir()
 
 
+def test_a_new_mapping_after_the_close_of_a_lost_fcntl_lock_makes_no_holder(start_cluster):
+    mount, other_mount = start_cluster(**CLUSTER_OPTIONS).mounts
+    (mount / "lock").write_bytes(b"old")
+    with ExitStack() as stack:
+        descriptor = os.open(mount / "lock", os.O_RDWR)
+        try:
+            fcntl.lockf(descriptor, fcntl.LOCK_EX)
+            stack.enter_context(subprocess.Popen(["cat"], pass_fds=[descriptor], **PIPES))
+            take_over_locks(mount, other_mount / "lock")
+        finally:
+            os.closerange(descriptor, descriptor + 1)  # Ignores EIO.
+        with open(mount / "lock") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ):
+            (mount / "directory").mkdir()
+    assert (other_mount / "directory").is_dir()
+
+
 def count_read_calls(process_id):
     with open(f"/proc/{process_id}/io") as file:
         return int(dict(line.split() for line in file)["syscr:"])

@@ -163,7 +163,7 @@ void run_lock_request(fuse_req_t handle, const client::FileLock& lock, client::L
   }
   lock_request->file_handle = lock.file_handle;
   if (action != client::LockAction::kTest) {
-    adapter.get_process_checks().handle_lock_call(lock.file_handle, lock_request->thread_id);
+    adapter.get_process_checks().handle_lock_call(lock, lock_request->thread_id);
   }
   adapter.get_runner().run_request(lock_request);
 }

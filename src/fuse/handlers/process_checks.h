@@ -31,8 +31,12 @@ class ProcessChecks {
   void add_handle(pid_t thread_id, InodeId inode_id, const fuse_file_info& info);
   void remove_handle(uint64_t file_handle);
   void handle_new_session();
-  void handle_lock_call(uint64_t file_handle, pid_t thread_id) {
-    record_lock_origin(handles_, file_handle, thread_id);
+  void handle_lock_call(const client::FileLock& lock, pid_t thread_id) {
+    record_lock_origin(handles_, lock.file_handle, thread_id);
+    handles_.add_lock_owner(lock.file_handle, lock.owner_id);
+  }
+  void handle_close(uint64_t file_handle, uint64_t owner_id) {
+    handles_.remove_lock_owner(file_handle, owner_id);
   }
 
   // If this is false, check_open has nothing to check.

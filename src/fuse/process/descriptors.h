@@ -45,8 +45,8 @@ struct HandleCandidates {
   uint64_t file_handle = 0;
   std::optional<std::vector<int>> descriptors;  // Initially the result of scan_descriptors.
   bool may_have_mapping = false;                // One that keeps the handle without a descriptor.
-  // The mapping may have another handle. It counts unless a descriptor in the process's session
-  // explains why the handle is still open.
+  // The mapping may have another handle, and keeps no lock. It counts unless a descriptor in the
+  // process's session explains why the handle is still open.
   bool has_other_handle = false;
   pid_t orphan_id = 0;  // Unless it is 0, the process counts only as a former ancestor of that one.
   bool is_probed = false;

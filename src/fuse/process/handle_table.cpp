@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <numeric>
 
 namespace epochfs::fuse {
@@ -26,6 +27,20 @@ std::optional<FileHandle> HandleTable::remove_handle(uint64_t file_handle) {
   }
   adjust_counts(node.mapped(), -1);
   return node.mapped();
+}
+
+void HandleTable::add_lock_owner(uint64_t file_handle, uint64_t owner_id) {
+  if (const auto element = handles_.find(file_handle);
+      element != handles_.end() &&
+      std::ranges::count(element->second.lock_owner_ids, owner_id) == 0) {
+    element->second.lock_owner_ids.push_back(owner_id);
+  }
+}
+
+void HandleTable::remove_lock_owner(uint64_t file_handle, uint64_t owner_id) {
+  if (const auto element = handles_.find(file_handle); element != handles_.end()) {
+    std::erase(element->second.lock_owner_ids, owner_id);
+  }
 }
 
 const FileHandle* HandleTable::find_handle(uint64_t file_handle) const {

@@ -21,12 +21,20 @@ struct FileHandle {
   InodeId inode_id = 0;
   FileUse use = FileUse::kRead;
   bool is_read_write = false;  // Only such a handle allows a shared writable mapping.
+  bool is_write_only = false;  // Such a handle allows no mapping.
   pid_t opener_thread_id = 0;
   uint64_t open_ticks = 0;  // The result of read_boot_ticks.
   // Recorded by the first lock call, or 0. The process is the opener's, or the caller's if that
   // thread had exited.
   pid_t owner_process_id = 0;
   uint64_t locker_cgroup_hash = 0;
+  // The owners of its lock calls, until they close it. The owner of an flock or an open file
+  // description lock is the handle itself, and stays.
+  std::vector<uint64_t> lock_owner_ids;
+
+  [[nodiscard]] bool may_keep_lock_in_mapping() const {
+    return !is_write_only && !lock_owner_ids.empty();
+  }
 };
 
 // The file handles that the kernel holds, and their numbers for each file.
@@ -43,6 +51,9 @@ class HandleTable {
     handle.owner_process_id = owner_process_id;
     handle.locker_cgroup_hash = cgroup_hash;
   }
+  // Both ignore an unknown `file_handle`.
+  void add_lock_owner(uint64_t file_handle, uint64_t owner_id);
+  void remove_lock_owner(uint64_t file_handle, uint64_t owner_id);
 
   // The result is null or valid until the next change.
   [[nodiscard]] const FileHandle* find_handle(uint64_t file_handle) const;

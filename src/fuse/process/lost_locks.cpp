@@ -30,6 +30,15 @@ bool may_be_daemon_of_holder(const ProcessOrigin& origin, const FileHandle& hand
           handle.locker_cgroup_hash == 0);
 }
 
+// Requires the results of read_origins.
+bool has_orphan_started_after_open(const Ancestry& ancestry, const FileHandle& handle) {
+  return std::ranges::any_of(ancestry.origins, [&](const ProcessOrigin& origin) {
+    return origin.start_ticks >= handle.open_ticks &&
+           std::ranges::count(ancestry.orphans, origin.process_id, &PossibleOrphan::process_id) !=
+               0;
+  });
+}
+
 }  // namespace
 
 void record_lock_origin(HandleTable& handles, uint64_t file_handle, pid_t thread_id) {
@@ -172,12 +181,8 @@ Result<std::span<const LostLockCheck::Ancestor>> LostLockCheck::list_ancestors(
     Caller& caller, const FileHandle& handle) {
   const Ancestry& ancestry = caller.ancestry;
   std::optional<pid_t> opener_id;
-  const auto is_later_orphan = [&](const ProcessOrigin& origin) {
-    return caller.has_read_origins && origin.start_ticks >= handle.open_ticks &&
-           std::ranges::count(ancestry.orphans, origin.process_id, &PossibleOrphan::process_id) !=
-               0;
-  };
-  if (!ancestry.orphans.empty() && std::ranges::none_of(ancestry.origins, is_later_orphan)) {
+  if (!ancestry.orphans.empty() &&
+      !(caller.has_read_origins && has_orphan_started_after_open(ancestry, handle))) {
     ASSIGN_OR_RETURN(opener_id, find_opener(handle));
   }
   const auto [element, is_new] = caller.ancestors.try_emplace(opener_id);
@@ -210,14 +215,18 @@ Result<bool> LostLockCheck::may_rely_on_handle(Caller& caller, uint64_t file_han
   }
   ASSIGN_OR_RETURN(const std::span<const Ancestor> ancestors, list_ancestors(caller, handle));
   // A mapping does not show its handle. It may have another one if its process or an ancestor has
-  // opened that.
+  // opened that. It still counts if it could keep the lock, and could be inherited from the opener.
   const std::optional<pid_t> opener_id = get_opener_id(handle);
   const bool has_opener_ancestor =
       opener_id && std::ranges::count(ancestors, *opener_id, &Ancestor::process_id) != 0;
   const bool has_other_handle =
       std::ranges::any_of(caller.ancestry.process_ids,
                           [&](pid_t process_id) { return other_opener_ids.contains(process_id); });
-  const bool may_inherit_mapping = has_opener_ancestor || (!opener_id && !has_other_handle);
+  const bool may_keep_lock = handle.may_keep_lock_in_mapping();
+  const bool may_inherit_mapping =
+      opener_id ? has_opener_ancestor
+                : !has_other_handle || (may_keep_lock && caller.has_read_origins &&
+                                        has_orphan_started_after_open(caller.ancestry, handle));
   for (const Ancestor& ancestor : ancestors) {
     const pid_t process_id = ancestor.process_id;
     ASSIGN_OR_RETURN(Descriptors scanned, get_descriptors(ancestor, handle.inode_id));
@@ -232,7 +241,8 @@ Result<bool> LostLockCheck::may_rely_on_handle(Caller& caller, uint64_t file_han
             may_postpone_ && may_inherit_mapping &&
             (mapped == mapped_inode_ids_.end() || mapped->second.contains(handle.inode_id)),
         .has_other_handle =
-            process_id == opener_id ? other_opener_ids.contains(opener_id) : has_other_handle,
+            !may_keep_lock &&
+            (process_id == opener_id ? other_opener_ids.contains(opener_id) : has_other_handle),
         .orphan_id = ancestor.orphan_id};
     const HandleCandidates& candidates =
         candidates_.try_emplace({process_id, ancestor.orphan_id, file_handle}, unprobed)

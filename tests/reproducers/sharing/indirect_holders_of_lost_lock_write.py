@@ -5,7 +5,7 @@ then creates a directory.
 Expected: EIO for each holder and descendant, and success for each unrelated process
 (docs/processes.md#lost-locks). With --daemon, the orphans have their own sessions.
 With --subreaper, a process of the holder's session adopts the orphan. With --ambiguous-mapping, the
-holder has a mapping and another handle of the file, and its child has the lock's descriptor.
+process has a mapping and another handle of the file.
 With --control, no lock is lost, and all succeed.
 """
 
@@ -13,6 +13,7 @@ import ctypes
 import fcntl
 import mmap
 import os
+import struct
 import sys
 import time
 
@@ -32,6 +33,8 @@ def run_steps(name, steps, lock_path, signal_directory):
             descriptor = os.open(lock_path, os.O_RDWR)
         elif step == "lock":
             fcntl.flock(descriptor, fcntl.LOCK_SH)
+        elif step == "ofd_lock":
+            fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, struct.pack("h30x", fcntl.F_RDLCK))
         elif step == "map":
             LIBC.mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
         elif step == "close":
@@ -86,7 +89,13 @@ CASES_BY_OPTION = {
         "child_of_daemon": ("open lock fork close setsid orphan fork", "EIO"),
     },
     "--subreaper": {"adopted": ("subreaper fork open lock fork close orphan", "EIO")},
-    "--ambiguous-mapping": {"mapping": ("open lock share map close open", "EIO")},
+    "--ambiguous-mapping": {
+        "mapping": ("open lock share map close open", "EIO"),
+        "mapping_with_ofd_lock": ("open ofd_lock share map close open", "EIO"),
+        "mapping_of_orphan": ("setpgid fork open lock map close orphan open", "EIO"),
+        "sibling_with_own_mapping": ("open map", "ok"),
+        "sibling_with_own_mapping_of_orphan": ("open map", "ok"),
+    },
 }
 
 
@@ -105,7 +114,9 @@ def run_case():
         if not IS_CONTROL:
             cluster.partition_nodes("site-0")
             for name in set(lock_names.values()):
-                fcntl.flock(os.open(cluster.get_path(1, name), os.O_RDWR), fcntl.LOCK_EX)
+                descriptor = os.open(cluster.get_path(1, name), os.O_RDWR)
+                fcntl.flock(descriptor, fcntl.LOCK_EX)
+                fcntl.lockf(descriptor, fcntl.LOCK_EX)
             cluster.heal_partitions()
             require_within(lambda: cluster.count_locks("lost"), description="the loss of the locks")
         (directory / "resumed").touch()
