@@ -23,6 +23,9 @@ An idle session serves no call without the network either. So `suspend --keep-se
 
 A mount that is in use when its link stops must answer calls until the freezer, at an unknown time. A correct answer needs a lease for that time, and others must wait for the lease. The alternatives are false errors, or a machine that stays awake.
 
+A sleeping machine looks like a cut one, so the proof of [bug 3540](bug-3540-cut-reader-delays-writer.md) applies to that lease. A file lock or an unsaved change must also survive a cut of 20 s, which excludes a shorter one.
+Only the script's case, a call that reads and leaves nothing open, could be shortened.
+
 ## Options
 
 Ending the session again after each call would make a polling program wait for a new session each time. The freezer would then often stop the daemon

@@ -10,7 +10,18 @@ Found by an independent tester (a model), in the fix of [bug 3087](bug-3087-open
 
 ## Cause
 
-The limit counts open files, not their bytes. By the code, `MemoryGovernor` evicts no object with a page reservation, and its access record holds the attributes. No fix was tried yet.
+The limit counts open files, not their bytes. `MemoryGovernor` evicts no object with a page reservation, and its access record holds the attributes. The same script with `O_WRONLY` and no read, and so without reservations, peaks at 50 MiB.
+
+## Options
+
+None was built. A fix is possible, but only the last is safe, and it is large.
+
+| Option | Defect |
+|---|---|
+| End the reservations of the largest objects | Each drop of mapped pages can lose data (bug 11). |
+| Count those bytes in the limit of open files | A `setxattr` or another mount can add them after the opens, so those calls would have to fail too. |
+| Refuse further reservations | Mappings get `SIGBUS`, and the existing reservations still grow. |
+| Evict the attributes other than ACLs, and keep the object | The access record is cached, leased and changed as a whole, so each of its users would need a partly loaded state. |
 
 ## Tests
 

@@ -20,7 +20,7 @@ A mount that cannot supply an epoch to the recovery of its expired session stops
 
 ## Tests
 
-`SpilledEpochs.*` and `UnsavedSpilledEpochs.*` truncate the file, with and without copies on the edges. No test hangs the reads.
+`SpilledEpochs.*` and `UnsavedSpilledEpochs.*` truncate the file, with and without copies on the edges. Three of those four cases abort without the fix. No test hangs the reads.
 
 ## Cost
 
