@@ -7,6 +7,9 @@ Found by a developer (a model), in the kernel model.
 ## Symptom
 
 A cached append races with another mount's. Until it returns, a load or splice on its own mount can see the record in place of the other mount's. A store to those bytes changes the appended record.
+Any mapping can see that if the append has slept on its buffer while the other mount appended ([bug 3600](bug-3600-stalled-append-overwrites-record.md)).
+
+If the kernel still has the outdated size, a first fault whose page blocks the append can raise `SIGBUS` instead.
 
 ## Cause
 
@@ -17,7 +20,7 @@ In 0.4.0 the same held for the first fill of any kind by another thread.
 
 `tests/reproducers/programs/first_store_saves_misplaced_append.py --exact`
 
-`PageCacheRace.TheFirstPageFaultDoesNotShowAMisplacedAppend`
+`PageCacheRace.TheFirstPageFaultDoesNotShowAMisplacedAppend`, `AMappingDoesNotShowAnAppendThatHasSleptThroughARecall` and `TheFirstPageFaultSucceedsIfItBlocksAMisplacedAppend`
 
 ## Why only a worse bug removes it
 
@@ -25,4 +28,6 @@ The script shows that no request precedes the wrong load: the append has made a 
 cached append at an outdated size. That was nearly the rule of 0.4.0, and lost a third of a log's lines ([bug 3012](bug-3012-fdopen-log-loses-records.md)). Direct `O_RDWR` descriptors
 were tried and undone ([bug 11](bug-011-direct-read-into-mapping.md)).
 
-For a partial page, the daemon could fail the fill. That turns the wrong answer into `SIGBUS`, and was not built.
+For a partial page, the daemon could fail the fill. That turns the wrong answer into `SIGBUS`, and happens only at the outdated size.
+
+An append that sleeps on its buffer was admitted with the right offset. Only a recall that waits for it without limit would keep that offset right.

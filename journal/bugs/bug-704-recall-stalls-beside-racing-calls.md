@@ -1,6 +1,6 @@
 # Bug 704: a recall stalls beside racing calls on one file
 
-Status: open. A stall of this kind is reproduced and traced.
+Status: open. The traced stall of this kind is fixed as [bug 3607](bug-3607-write-back-ends-resize.md).
 
 Found by an independent tester (a model).
 
@@ -44,4 +44,4 @@ io_uring. No session expired, and other mounts kept changing the file. Kernel st
 3. The kernel ignores each refresh of the smaller size. The fill would fail after three of them at one size, but the next recall postpones it first.
 4. The other mount's next size resets that count.
 
-Why the resize of step 2 ends early is unknown. Nothing shows that this cycle caused the two original stalls.
+Step 2 is bug 3607. Nothing shows that this cycle caused the two original stalls.

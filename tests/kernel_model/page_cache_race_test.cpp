@@ -546,6 +546,71 @@ TEST_P(PageCacheRace, AnAppendThatSleepsThroughARecallOverwritesNoRecord) {
       store_during_append(&Thread::before_copy, [&] { append_on_other_mount(); }, [] {}), "saaabc");
 }
 
+TEST_P(PageCacheRace, AMappingDoesNotShowAnAppendThatHasSleptThroughARecall) {
+  char value = 0;
+  store_during_append(
+      &Thread::before_copy, [&] { append_on_other_mount(); }, [&] { value = load_byte(4); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, 'b') << "bug 3222", "Which is: 'c'");
+}
+
+TEST_P(PageCacheRace, AReadDoesNotShowAnAppendThatHasSleptThroughARecall) {
+  std::string data;
+  const auto start_read = [&] {
+    start_thread(0ms, [&](Thread&) { data = read_file(file_, 4, 1).value(); });
+    get_scheduler().sleep_for(1s);
+  };
+  store_during_append(&Thread::before_copy, [&] { append_on_other_mount(); }, start_read);
+  EXPECT_EQ(data, "b");
+}
+
+TEST_P(PageCacheRace, TheFirstPageFaultSucceedsIfItBlocksAMisplacedAppend) {
+  extend_on_other_mount();
+  bool is_admitted = false;
+  start_thread(0ms, [&](Thread& thread) {
+    thread.before_copy = [&] {
+      is_admitted = true;
+      get_scheduler().sleep_for(kSchedulingDelay);
+    };
+    file_.handle->info.flags |= O_APPEND;
+    EXPECT_THAT(write_file(file_, 0, "c"), Succeeds());
+  });
+  bool is_filled = false;
+  start_thread(0ms, [&](Thread& thread) {
+    get_scheduler().wait_until("admission", [&] { return is_admitted; });
+    grab_page(file_.get_inode(), 0)->is_locked = false;  // Excludes a read-ahead.
+    thread.system_call = "-1 1 1";                       // A page fault.
+    is_filled = access_mapping(file_, 0, /*is_store=*/false).has_value();
+  });
+  join_threads();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_filled) << "bug 3222", "bug 3222");
+}
+
+// fuse_do_setattr sends the queued write-backs before it truncates the pages.
+TEST_P(PageCacheRace, AWriteBackWithTheIdOfATruncatingThreadDoesNotEndItsResize) {
+  fill_first_page();
+  Inode& inode = file_.get_inode();
+  const fuse::ResizeTracker& resizes = mount_.get_coherence().get_resizes();
+  const Thread* truncating_thread = nullptr;
+  start_thread(0ms, [&](Thread& thread) {
+    truncating_thread = &thread;
+    thread.scheduling_delay = kSchedulingDelay;
+    ASSERT_OK(truncate_file(file_, 1));
+  });
+  start_thread(0ms, [&](Thread&) {
+    get_scheduler().wait_until("truncation", [&] { return inode.get_size_bytes() == 1; });
+    fuse_file_info info{.fh = file_.handle->info.fh};
+    info.writepage = 1;
+    bool is_answered = false;
+    inode.machine.connection.send_background_request(
+        "WRITE", truncating_thread, make_write(inode.id, info, 0, "s"),
+        [&](const Result<FuseReply>&) { is_answered = true; });
+    get_scheduler().wait_until("reply", [&] { return is_answered; });
+    EXPECT_TRUE(inode.lock.has_writer());
+    EXPECT_NE(resizes.find_locked_resize(inode.id), nullptr);
+  });
+  join_threads();
+}
+
 TEST_P(PageCacheRace, AnAppendBesideARefreshOfTheModeOverwritesNoRecord) {
   const auto extend_during_refresh = [&] {
     ASSERT_OK(remote_.set_attributes("/d/file", {.mode = 0600}));
@@ -580,6 +645,7 @@ TEST_P(PageCacheRace, AReadBesideTheFirstPageFaultDoesNotShowAMisplacedAppend) {
     get_scheduler().wait_until("admission", [&] { return is_admitted; });
   };
   start_thread(0ms, [&](Thread& thread) {
+    thread.system_call = fmt::format("{} 0 0 1 0 0", SYS_write);
     thread.before_announcement = [&] { get_scheduler().sleep_for(kSchedulingDelay); };
     thread.before_copy = [&] {
       is_admitted = true;

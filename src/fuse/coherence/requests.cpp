@@ -18,6 +18,9 @@ constexpr Duration kMaxCountedPollInterval = 10 * kPollInterval;
 
 void RequestTracker::start_request(Request& request) {
   request.arrival_sequence = ++last_sequence_;
+  if (request.kind == RequestKind::kWriteBack) {
+    request.thread_id = 0;  // Some kernels name the thread that sends it, which may be in any call.
+  }
   replies_.forget_reply(request.thread_id);  // The thread has applied its previous reply.
   // It runs as its own task, because the caller may hold a pointer to a KernelInode.
   if (inodes_.is_packing_due() && !std::exchange(is_packing_scheduled_, true)) {
