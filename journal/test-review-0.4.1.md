@@ -264,3 +264,12 @@ A developer (a model) read the changes from 06ec6cb6 to 86901ae2, except its own
 | 8ff3431d, 58d53cab | `TrustCluster`, `FakeLedger`, the model's `FuseChannel` | They have new parameters and methods. | Equal. |
 | Several | The scripts of bugs 3462, 3467, 3470, 3503, 3506, 3507, 3521, 3534, 3535 and 3544 | They were expected failures, and must now pass. | Stricter. Those of bugs 3467, 3503, 3506, 3507 and 3544 were races, so one pass is weak evidence, and one failure is a defect. |
 | Several | `test.sh` | The stage `kernels_smoke` runs five of the guests' tests. | Equal. It runs only when it is named, so CI still checks no guest's test. |
+
+### The changes of 5713af50
+
+Another developer (a model) read them, and ran the first on Linux 6.1, where it failed as expected.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_another_descriptor_in_a_private_table_makes_no_holder` | Before Linux 6.9 it is a strict expected failure, instead of skipped. | Stricter there, and equal on later kernels. It accepts any `OSError`, not only the `EIO` of bug 368. |
+| `AnAsynchronousWriteBeyondTheOverdraftChangesOnlyItsCount` | It also requires that the write still holds the lock of the inode (bug 651). | Stricter. Its steps and earlier assertions are unchanged. |

@@ -21,6 +21,10 @@ A child process stores to that page, so no thread of the daemon holds its lock d
 
 About 50 starts of the earlier build had the trigger of bug 3460, and about 20 more had a worker that `ptrace` stepped through its system calls.
 None showed an early WRITE, so none reached the deadlock.
+A trace showed that the store wakes the flusher but does not sleep, so the flusher must preempt it.
+
+With `SCHED_FIFO` for the kernel's workers, one of four starts had a store that waited for its WRITE. That was the changed build on Linux 6.1, which started.
+Repeat that with the earlier build.
 
 ## Tests
 
