@@ -18,6 +18,8 @@ permission check that has read the mode before the removal of an ACL.
 None was built. `ENOENT` would be a valid answer to the second race with a move. But the kernel turns that error from a LOOKUP into a creation, and unhashes the source of a
 RENAME. Letting the call pass would reopen bug 3029.
 
+The ACL race is harmless if the mode has not changed with the ACL. The mount keeps no history of the mode that would prove that, and a wrong guess exposes data.
+
 ## Tests
 
 `tests/reproducers/permissions/local_moves_give_estale.py --ancestors` is an expected failure, and a race.

@@ -156,6 +156,7 @@ EntryReply NameCoherence::make_entry(const Request& request, InodeId parent_id,
   if (child) {
     const bool has_closed_ancestor = inodes_.may_have_closed_path(parent_id);
     inodes_.get_recalled_ancestors().record_entry(child->inode_id, has_closed_ancestor);
+    is_cached &= !has_closed_ancestor;  // An open with O_PATH sends no GETATTR.
     KernelInode& inode = record_lookup(*child);
     // A revalidation sets its timeout without the lock of the directory, so an expiry must wait for
     // the thread. It cannot if the thread may first sleep on a page of the file.

@@ -1,5 +1,6 @@
 #include "fuse/handlers/path_rechecks.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <unistd.h>
 
@@ -183,6 +184,28 @@ bool may_revalidate_dentry(const FuseRequest& request, InodeId parent_id, std::s
          (walk == nullptr || walk->replaced_key != Key{parent_id, get_entry_position(name)});
 }
 
+// Whether the LOOKUP is for the last name of an open with O_PATH, which sends no further request.
+// False if no ancestor of `parent_id` can be closed to the caller.
+Result<bool> is_last_lookup_of_path_open(FuseRequest& request, InodeId parent_id) {
+  if (!get_coherence(request).get_inodes().may_have_closed_path(parent_id) ||
+      request.caller.may_search_all_directories()) {
+    return false;
+  }
+  RETURN_IF_ERROR(get_coherence(request).get_requests().read_system_call(request));
+  const std::string stack = read_kernel_stack(request.thread_id);
+  return absl::StrContains(stack, "path_openat") && absl::StrContains(stack, "path_lookupat") &&
+         !absl::StrContains(stack, "link_path_walk");
+}
+
+// The kernel then unhashes the dentry and sends a new LOOKUP, which restarts the call. The error is
+// not ESTALE, so that NameCoherence::fail_lookup keeps the mounts beneath the dentry. A repeated
+// call is checked by the GETATTR of the parent.
+tl::unexpected<Error> refuse_revalidation(const FuseRequest& request, InodeId parent_id,
+                                          const ClosedAncestor& closed) {
+  get_coherence(request).get_replies().invalidate_attributes(parent_id);
+  return make_closed_error(std::errc::permission_denied, closed);
+}
+
 void record_check(const FuseRequest& request, InodeId ancestor_id) {
   // A held request with the same caller id may come from another thread.
   get_recalled_ancestors(request).record_check(
@@ -359,7 +382,11 @@ Result<void> recheck_object_path(FuseRequest& request, client::Operation& operat
 Result<void> recheck_lookup_path(FuseRequest& request, client::Operation& operation,
                                  InodeId parent_id, std::string_view name) {
   const std::vector<PassedAncestor> ancestors = find_unchecked_ancestors(request, {parent_id});
-  if (ancestors.empty() || may_revalidate_dentry(request, parent_id, name)) {
+  if (ancestors.empty()) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const bool is_last_request, is_last_lookup_of_path_open(request, parent_id));
+  if (!is_last_request && may_revalidate_dentry(request, parent_id, name)) {
     return {};
   }
   operation.set_status_lease_optional(true);
@@ -375,7 +402,11 @@ Result<void> recheck_lookup_path(FuseRequest& request, client::Operation& operat
     // Concurrent lookups can have replaced the record of the name. After an error, the kernel may
     // only repeat this LOOKUP, which would then count as part of a restart.
     if (is_revalidation_stack(read_kernel_stack(request.thread_id))) {
-      return {};
+      const bool may_be_secret =
+          is_last_request && child &&
+          get_recalled_ancestors(request).has_entry_beneath_closed_ancestor(child->inode_id);
+      return may_be_secret ? refuse_revalidation(request, parent_id, closed_ancestors.front())
+                           : Result<void>();
     }
     if (call.may_create_entry) {
       Result<void> result = recheck_creation_path(request, operation, parent_id);

@@ -4,12 +4,14 @@ Trigger: no fault. On mount 0, the owner repeatedly closes public, creates and d
 public/keys/key, and opens public again. On mount 1, root calls stat on that path, and other users
 open it.
 Expected: EACCES or ENOENT, because no state of the writer's history lets them reach the file.
+With --path-descriptor, they use O_PATH, also through a symlink, and a successful open counts as a read.
 With --control, root makes no call.
 """
 
 import collections
 import os
 import random
+import sys
 import time
 
 from support.cluster import start_cluster
@@ -35,7 +37,10 @@ def stat_key():
 
 
 def read_key():
-    read_file(KEY_PATH)
+    if "--path-descriptor" in sys.argv:
+        os.close(os.open(random.choice([KEY_PATH, "link"]), os.O_PATH))
+    else:
+        read_file(KEY_PATH)
 
 
 def count_outcomes(function):
@@ -51,6 +56,7 @@ def run_case():
     with start_cluster("--servers=1", "--rtt=4ms", "-o", "busy_poll=0") as cluster:
         for name in ("tree", "tree/public", "tree/public/keys"):
             create_object(cluster.get_path(0, name), USER_ID, 0o705)
+        os.symlink(KEY_PATH, cluster.get_path(0, "tree/link"))
         callers = [(USER_ID, 0, cycle_secret), *[(OTHER_USER_ID, 1, read_key)] * 4]
         callers += [] if IS_CONTROL else [(0, 1, stat_key)] * 2
         processes = [cluster.start_user_process(user_id) for user_id, _, _ in callers]
