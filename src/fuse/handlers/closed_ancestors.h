@@ -32,6 +32,8 @@ struct ClosedAncestor : PassedAncestor {
 // Includes `directory_ids` themselves.
 [[nodiscard]] std::vector<PassedAncestor> find_unchecked_ancestors(
     const FuseRequest& request, absl::Span<const InodeId> directory_ids);
+// Whether a recorded state of an ancestor has denied search to the caller, or had another parent.
+[[nodiscard]] bool had_closed_ancestor(const FuseRequest& request, InodeId inode_id);
 // Returns the object of the request if the caller may have found it by a name that it has lost,
 // and since then it has moved out of the reach of the caller or credential, or admits more. Without
 // `includes_orphans`, only the latter counts for an object without a name.

@@ -266,7 +266,8 @@ Result<void> recheck_ancestors(FuseRequest& request, client::Operation& operatio
                    find_closed_ancestors(request, operation, ancestors));
   Result<void> result =
       closed_ancestors.empty() ? Result<void>() : restart_walk(request, closed_ancestors);
-  if (result || result.error().code != kPostponed) {
+  // After EACCES, a permission check of the kernel repeats its requests without a new walk.
+  if (result || result.error().code == std::errc{ESTALE}) {
     for (const PassedAncestor& ancestor : ancestors) {
       record_check(request, ancestor.ancestor_id);
     }
@@ -328,6 +329,13 @@ Result<void> recheck_open(FuseRequest& request, client::Operation& operation, In
   }
   RETURN_IF_ERROR(access);
   RETURN_IF_ERROR(check_changed_access(request, inode_id, **access, mask));
+  // The kernel may have checked a mode that the object had only while its path was closed.
+  if (!request.caller.is_root() && had_closed_ancestor(request, inode_id)) {
+    if (Result<void> result = request.caller.check_access(**access, mask);
+        !result && result.error().code == std::errc::permission_denied) {
+      return result;
+    }
+  }
   // Commands open the root to reach the daemon, which opens any mount point to reach an inode.
   if (inode_id != get_coherence(request).get_root_id() &&
       !get_adapter(request.handle)
