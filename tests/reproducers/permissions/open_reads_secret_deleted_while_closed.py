@@ -4,7 +4,7 @@ Trigger: no fault. On mount 0, the owner repeatedly closes public, creates and d
 public/keys/key, and opens public again. On mount 1, root calls stat on that path, and other users
 open it.
 Expected: EACCES or ENOENT, because no state of the writer's history lets them reach the file.
-With --path-descriptor, they use O_PATH, also through a symlink, and a successful open counts as a read.
+With --path-descriptor, they use O_PATH, also through a symlink, and each open counts as a read.
 With --control, root makes no call.
 """
 
