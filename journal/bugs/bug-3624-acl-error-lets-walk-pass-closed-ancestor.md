@@ -17,7 +17,10 @@ its requests without a new walk. No later request was checked.
 
 A caller counts as checked only after a success or `ESTALE`.
 
-By the code, a thread could also be preempted before and after the kernel reads a mode that existed only while the path was closed. So an OPEN repeats that check if an ancestor was recently closed to its caller, or has moved.
+With only that, the owner's mount still gave a secret in 1 of 24 runs. Two more races follow from the code, and neither was traced:
+
+- The kernel can ignore a reply that denies search, and check the former mode. Such a reply now leaves the caller unchecked. A secret was then read in 1 of 96 runs.
+- A thread can be preempted before and after the kernel reads a mode that existed only while the path was closed. An OPEN now repeats that check if an ancestor was recently closed or moved. All of 120 runs then passed.
 
 ## Tests
 

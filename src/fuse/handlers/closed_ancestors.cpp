@@ -262,7 +262,8 @@ bool had_closed_ancestor(const FuseRequest& request, InodeId inode_id) {
   InodeTable& inodes = get_adapter(request.handle).get_coherence().get_inodes();
   const auto was_closed = [&](InodeId directory_id) {
     return std::ranges::any_of(recalled.list_former_states(directory_id), [&](const auto& former) {
-      return inodes.has_other_parent(directory_id, former.parent_id) ||
+      const bool is_local_change = former.attribute_hash != 0;  // A reopening is not recorded.
+      return is_local_change || inodes.has_other_parent(directory_id, former.parent_id) ||
              is_search_denied(request.caller, former.make_access(nullptr));
     });
   };

@@ -32,7 +32,7 @@ struct ClosedAncestor : PassedAncestor {
 // Includes `directory_ids` themselves.
 [[nodiscard]] std::vector<PassedAncestor> find_unchecked_ancestors(
     const FuseRequest& request, absl::Span<const InodeId> directory_ids);
-// Whether a recorded state of an ancestor has denied search to the caller, or had another parent.
+// Whether a recorded change may have closed an ancestor to the caller, or has moved it.
 [[nodiscard]] bool had_closed_ancestor(const FuseRequest& request, InodeId inode_id);
 // Returns the object of the request if the caller may have found it by a name that it has lost,
 // and since then it has moved out of the reach of the caller or credential, or admits more. Without
