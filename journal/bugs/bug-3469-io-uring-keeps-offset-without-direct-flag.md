@@ -26,3 +26,4 @@ From Linux 6.13 to 7.2, the check of bug 3221 applies to every direct handle.
 
 On those kernels, io_uring cannot rewrite a range through `O_WRONLY`, nor read through `a+`. `O_RDWR`, or `O_DIRECT` in the `open`, avoids that.
 Each direct read, and each direct write that is no append, reads the caller's system call and stack from `/proc`. That time was not measured.
+A caller that still runs is polled after 20 µs; a reviewer (a model) noted that the first version waited 2 ms.

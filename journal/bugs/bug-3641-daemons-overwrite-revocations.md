@@ -14,12 +14,14 @@ Each daemon replaced the file with the ids that it knew.
 
 ## Fix
 
-A writer locks the current file, and adds its stored ids to its own.
+A writer locks a private `.lock` file beside the list, and adds the stored ids to its own. The first fix locked the list itself.
+A reviewer (a model) noted that any user who may read it could then block a server's answers.
 
 ## Tests
 
 `StateDirectoryTest.KeepsTheRevocationsOfConcurrentDaemons`. Without the fix, the file kept 3 of 12 ids in each of ten runs.
+`AReaderOfTheRevocationsCannotBlockTheirWriter` fails with the first fix.
 
 ## Cost
 
-The first revocation writes the file twice. A daemon that is stopped while it has the lock delays the other's write.
+A daemon that is stopped while it has the lock delays the other's write.

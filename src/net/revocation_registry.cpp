@@ -39,29 +39,13 @@ proto::CredentialRevocations decode_revocations(const std::string& text) {
   return revocations;
 }
 
-// Locks the file that `path` names at the return. The result is invalid if that fails.
-FileDescriptor lock_current_file(const std::filesystem::path& path) {
-  if (std::error_code error; !std::filesystem::exists(path, error)) {
-    std::ignore = create_private_file(path, encode_revocations({}));
-  }
-  while (true) {
-    FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    struct stat locked{};
-    struct stat current{};
-    if (TEMP_FAILURE_RETRY(flock(file.get(), LOCK_EX)) != 0 || fstat(file.get(), &locked) != 0 ||
-        stat(path.c_str(), &current) != 0) {
-      return {};
-    }
-    if (locked.st_ino == current.st_ino) {
-      return file;
-    }
-  }
-}
-
 // Keeps the ids that another process has stored. A remount can leave two daemons with one file.
 Result<void> merge_into_file(const std::filesystem::path& path,
                              proto::CredentialRevocations revocations) {
-  const FileDescriptor lock = lock_current_file(path);
+  // Any user could lock the list itself, which all may read.
+  const FileDescriptor lock(
+      open((path.string() + ".lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX));
   const std::string text = read_whole_file(path).value_or("");
   if (const auto stored = decode_revocations(text); text == encode_revocations(stored)) {
     std::set<uint64_t> ids(stored.credential_ids().begin(), stored.credential_ids().end());

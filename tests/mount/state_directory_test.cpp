@@ -1,11 +1,16 @@
 #include "mount/state_directory.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/file.h>
 
 #include <array>
+#include <chrono>
+#include <future>
 #include <thread>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "base/whole_file.h"
 #include "net/revocation_registry.h"
 #include "support/temporary_directory.h"
@@ -95,6 +100,25 @@ TEST_F(StateDirectoryTest, KeepsTheRevocationsOfConcurrentDaemons) {
   net::RevocationRegistry restarted;
   ASSERT_TRUE(restarted.use_file(file_path));
   EXPECT_EQ(restarted.list_revocations().credential_ids_size(), kDaemonCount * kIdCount);
+}
+
+TEST_F(StateDirectoryTest, AReaderOfTheRevocationsCannotBlockTheirWriter) {
+  const std::filesystem::path file_path = open_directory()->get_revocation_path();
+  net::RevocationRegistry registry;
+  ASSERT_TRUE(registry.use_file(file_path));
+  const auto store_revocation = [&](uint64_t credential_id) {
+    proto::CredentialRevocations revocations;
+    revocations.add_credential_ids(credential_id);
+    registry.add_revocations(revocations);
+    return registry.store_revocations().has_value();
+  };
+  ASSERT_TRUE(store_revocation(1));
+  std::future<bool> is_stored;  // Its destructor waits, and so must follow that of `reader`.
+  const FileDescriptor reader(open(file_path.c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(flock(reader.get(), LOCK_EX), 0);
+  is_stored = std::async(std::launch::async, store_revocation, 2);
+  ASSERT_EQ(is_stored.wait_for(std::chrono::seconds(60)), std::future_status::ready);
+  EXPECT_TRUE(is_stored.get());
 }
 
 TEST_F(StateDirectoryTest, RemovesTheCachesOfEndedRemounts) {

@@ -30,15 +30,18 @@ Result<bool> may_keep_offset(FuseRequest& request, const OpenFile& file, int fla
   if (!file.mode.is_direct || ((flags & O_DIRECT) == 0 && !may_keep_offset_without_direct_flag())) {
     return false;
   }
-  RequestTracker& requests = get_adapter(request.handle).get_coherence().get_requests();
-  ASSIGN_OR_RETURN(const SystemCall call, requests.read_system_call(request));
+  FuseAdapter& adapter = get_adapter(request.handle);
+  const SystemCall call = read_system_call(request.thread_id);
+  if (call.kind == SystemCallKind::kRunning) {
+    return adapter.wait_for_caller_sleep(request);
+  }
   const CallRegisters registers = parse_call_registers(call.registers).value_or(CallRegisters{});
   if (!registers.is_worker && registers.number != SYS_io_uring_enter) {
     return false;
   }
   const std::string stack = read_kernel_stack(request.thread_id);
   if (!absl::StrContains(stack, "fuse_direct_IO") && is_thread_runnable(request.thread_id)) {
-    return requests.poll_request(request);
+    return adapter.wait_for_caller_sleep(request);
   }
   return !absl::StrContains(stack, " __fuse_direct_IO");
 }
