@@ -230,8 +230,10 @@ bool Recovery::has_group_existed() const {
 }
 
 bool Recovery::has_lost_entries() const {
-  return context_.get_options().has_retired_files &&
-         context_.get_log().get_hard_state().has_lost_entries();
+  const proto::RaftHardState& hard_state = context_.get_log().get_hard_state();
+  // Release 0.4.0 sets `is_complete` on a refilled log without clearing `has_lost_entries`.
+  return context_.get_options().has_retired_files && hard_state.has_lost_entries() &&
+         !hard_state.is_complete();
 }
 
 const char* Recovery::find_data_loss(bool has_data, bool has_gap) const {

@@ -458,6 +458,29 @@ TEST(RaftRecovery, MajorityThatLostTheEntriesAfterItsBaseElectsNoLeader) {
   EXPECT_FALSE(group.wait_for_leader());
 }
 
+// Release 0.4.0 leaves both `is_complete` and `has_lost_entries` set in a refilled log.
+TEST(RaftRecovery, MajorityWithCompleteLogsAndStaleLossFlagsElectsALeader) {
+  ReplicaGroup group({.replica = make_small_replica_options()});
+  ASSERT_TRUE(group.commit_batches(3));
+  group.get_world().run_for(1s);
+  restart_with_damage(group, 2, [&](ReplicaDisk& disk) {
+    MemoryAppendLog log(group.get_process(0), disk.log);
+    proto::RaftLogRecord stale_record;
+    log.replay_records([&](storage::AppendLog::Position, std::string_view bytes) {
+      if (proto::RaftLogRecord record;
+          record.ParseFromString(std::string(bytes)) && record.has_hard_state()) {
+        stale_record.set_format_version(record.format_version());
+        *stale_record.mutable_hard_state() = record.hard_state();
+      }
+    });
+    ASSERT_TRUE(stale_record.hard_state().is_complete());
+    stale_record.mutable_hard_state()->set_has_lost_entries(true);
+    log.append_record(stale_record.SerializeAsString());
+  });
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(0), 3);
+}
+
 // One old disk and one member that is wrongly declared lost are a majority of three.
 TEST(RaftRecovery, MemberWhoseCommittedBatchesTheGroupLostStopsAndKeepsThem) {
   ReplicaGroup group({.replica = make_small_replica_options(), .absence_delay = 5min});
