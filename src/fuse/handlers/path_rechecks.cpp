@@ -232,6 +232,18 @@ void record_step(const FuseRequest& request, InodeId inode_id, bool is_search_de
   }
 }
 
+// A call restarts only once. So after a restart, a recall with an unseen result does not count.
+bool may_have_had_only_closed_path(const FuseRequest& request, InodeId inode_id) {
+  RecalledAncestors& recalled = get_recalled_ancestors(request);
+  if (!recalled.has_entry_beneath_closed_ancestor(inode_id)) {
+    return false;
+  }
+  const RecalledAncestors::Walk* walk = recalled.find_walk(get_caller_id(request));
+  const bool is_found_after_restart =
+      walk != nullptr && walk->restart && walk->restart->found_sequences.contains(inode_id);
+  return !is_found_after_restart || had_closed_ancestor(request, inode_id);
+}
+
 Result<std::vector<PassedAncestor>> find_object_ancestors(FuseRequest& request,
                                                           client::Operation& operation,
                                                           InodeId inode_id,
@@ -245,8 +257,7 @@ Result<std::vector<PassedAncestor>> find_object_ancestors(FuseRequest& request,
                    : get_coherence(request).get_inodes().list_parent_ids(inode_id));
   std::erase_if(ancestors,
                 [=](const PassedAncestor& passed) { return passed.ancestor_id == inode_id; });
-  if (!ancestors.empty() &&
-      get_recalled_ancestors(request).has_entry_beneath_closed_ancestor(inode_id)) {
+  if (!ancestors.empty() && may_have_had_only_closed_path(request, inode_id)) {
     const Result<const proto::Access*> access = operation.get_access(inode_id);
     if (!access && access.error().code == client::kWouldBlock) {
       return tl::unexpected(access.error());
