@@ -1,8 +1,8 @@
 # Bug 3606: a `read` shows a stalled append in place of another mount's record
 
-Status: fixed.
+Status: open.
 
-Found by an independent tester (a model), by reading the fix of [bug 3600](bug-3600-stalled-append-overwrites-record.md), and shown in the kernel model.
+Found by an independent tester (a model), by reading the fix of [bug 3600](bug-3600-stalled-append-overwrites-record.md), and shown on real mounts. Version 0.4.0 has it too.
 
 ## Symptom
 
@@ -12,14 +12,16 @@ A cached append at an outdated offset has copied a part of its data, and sleeps 
 
 A read waited only for an append whose offset was outdated at its announcement, and only until that append was stalled.
 
-## Fix
+## Failed attempt
 
-The GETATTR of a read waits as long as a write-back is deferred: until the WRITE arrives, the call returns, or an inspection shows a write by offset. No reply has a timeout meanwhile.
+In commit 78fd31cb, the GETATTR of a read waited as long as a write-back is deferred, and no reply had a timeout meanwhile. That was undone for two reasons:
+
+- The tester's scripts for this bug and [bug 3609](bug-3609-stalled-append-is-split.md) read the file before they release the buffer. Each of 12 runs then hung beyond its alarm signal.
+- A reviewer (a model) found a deadlock by reading. `lseek(SEEK_END)` holds the inode's lock during that GETATTR. If a relocated append has ended at a page boundary,
+  its thread's next `write` sleeps on the lock, and counts as the stalled append.
+
+The next attempt should detect `lseek` and call `record_lock_holder`, as a refresh does, and add such a thread to the test `SharedLog`.
 
 ## Tests
 
-`PageCacheRace.AReadDoesNotShowAnAppendThatHasSleptThroughARecall`
-
-## Cost
-
-Reads of that file on that mount wait for the buffer of such an append. A mapping still shows the bytes; see [bug 3222](bug-3222-first-fault-shows-misplaced-append.md).
+`PageCacheRace.AReadDoesNotShowAnAppendThatHasSleptThroughARecall` and `tests/reproducers/programs/read_shows_stalled_append.py` are expected failures.

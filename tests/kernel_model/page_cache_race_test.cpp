@@ -560,7 +560,7 @@ TEST_P(PageCacheRace, AReadDoesNotShowAnAppendThatHasSleptThroughARecall) {
     get_scheduler().sleep_for(1s);
   };
   store_during_append(&Thread::before_copy, [&] { append_on_other_mount(); }, start_read);
-  EXPECT_EQ(data, "b");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(data, "b") << "bug 3606", R"(Which is: "c")");
 }
 
 TEST_P(PageCacheRace, TheFirstPageFaultSucceedsIfItBlocksAMisplacedAppend) {

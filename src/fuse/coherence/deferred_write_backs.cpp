@@ -87,54 +87,26 @@ Result<void> WriteCoherence::follow_overtaken_append(Request& write_back) {
       })) {
     return requests_.poll_request(write_back);
   }
-  if (find_overtaken_append(write_back) == nullptr) {
+  const Resize* write = find_overtaken_append(write_back);
+  if (write == nullptr) {
     return {};
   }
-  ASSIGN_OR_RETURN(const std::optional<SystemCall> call, find_stalled_append(write_back, inode_id));
-  if (!call) {
+  RETURN_IF_ERROR(resizes_.follow_resize(write_back, inode_id, *write));
+  ASSIGN_OR_RETURN(const SystemCall call, requests_.inspect_thread(write_back, write->thread_id));
+  if (call.kind != SystemCallKind::kRunning && !call.is_write) {
+    resizes_.end_announced_write(inode_id);  // The next holder of the lock hides its return.
     return {};
   }
-  if (!call->is_faulting || !recalls_.is_draining(inode_id, Drain::Phase::kPages)) {
+  if (call.data_change == DataChange::kAtOffset) {
+    resizes_.set_unknown_data(inode_id, false);
+    return {};
+  }
+  if (!call.is_faulting || !recalls_.is_draining(inode_id, Drain::Phase::kPages)) {
     write_back.resize_sequence = 0;  // Repeats the check for a stall.
     return requests_.poll_request(write_back);
   }
   write_back.refuses_stores = true;
   return {};
-}
-
-// Postpones `request` until the announced write is stalled. Returns its call, unless that has
-// returned or is no append.
-Result<std::optional<SystemCall>> WriteCoherence::find_stalled_append(Request& request,
-                                                                      InodeId inode_id) {
-  const Resize& write = *resizes_.find_announced_write(inode_id);
-  RETURN_IF_ERROR(resizes_.follow_resize(request, inode_id, write));
-  ASSIGN_OR_RETURN(SystemCall call, requests_.inspect_thread(request, write.thread_id));
-  if (call.kind != SystemCallKind::kRunning && !call.is_write) {
-    resizes_.end_announced_write(inode_id);  // The next holder of the lock hides its return.
-    return std::nullopt;
-  }
-  if (call.data_change == DataChange::kAtOffset) {
-    resizes_.set_unknown_data(inode_id, false);
-    return std::nullopt;
-  }
-  return call;
-}
-
-// The pages may have the bytes of the append in place of another client's, even while it sleeps.
-Result<void> WriteCoherence::follow_unknown_data(Request& request, InodeId inode_id) {
-  if (const Resize* write = resizes_.find_announced_write(inode_id);
-      write == nullptr || !write->has_unknown_data) {
-    return {};
-  }
-  append_states_[inode_id].has_size_waiter = true;
-  resizes_.watch_announced_write(inode_id);
-  ASSIGN_OR_RETURN(const std::optional<SystemCall> call, find_stalled_append(request, inode_id));
-  if (!call) {
-    return {};
-  }
-  PROBE("fuse.read_follows_stalled_append");
-  request.resize_sequence = 0;  // Repeats the check for a stall.
-  return requests_.poll_request(request);
 }
 
 Result<void> WriteCoherence::follow_deferred_write_backs(Request& request, InodeId inode_id) {

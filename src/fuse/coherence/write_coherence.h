@@ -83,8 +83,6 @@ class WriteCoherence : CoherenceContext {
   void resume_deferred_write_back(const RequestPointer& write_back, std::errc code);
   // Must succeed before a save of the file, or a read that bypasses its pages.
   Result<void> follow_deferred_write_backs(Request& request, InodeId inode_id);
-  // Must succeed before the reply to the GETATTR of a read.
-  Result<void> follow_unknown_data(Request& request, InodeId inode_id);
   // Whether a deferred write-back no longer waits for its append. Each request of the file follows
   // it.
   [[nodiscard]] bool has_due_write_back(InodeId inode_id) const;
@@ -183,7 +181,6 @@ class WriteCoherence : CoherenceContext {
   [[nodiscard]] const Resize* find_overtaken_append(const Request& write_back) const;
   void defer_write_back(const Request& write_back, std::string_view data);
   Result<void> follow_overtaken_append(Request& write_back);
-  Result<std::optional<SystemCall>> find_stalled_append(Request& request, InodeId inode_id);
 
   // write_space.cpp
   Result<void> find_write_range(Request& request, InodeId inode_id);
