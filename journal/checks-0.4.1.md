@@ -112,6 +112,40 @@ The third tester's recorders are among the [unmerged changes](unmerged-changes.m
 | Replica moves, second cuts, lost locks and memory, at fad6ce03 | Two remainders of bug 3520, and bugs 3504 and 3505 | Spilled epochs in cuts; replacements beside damage and crashes; three seeds of writers under faults | Most of 499c9764: retired logs, the MTU, the relay to edges; the health reports |
 | Paths, mount points and permissions, at fad6ce03 | Bugs 3503 and 3506 | git, make, two linkers and SQLite on two mounts; 72 races of permissions; four loads of renames | `syncfs`, the start of a mount, direct descriptors, placeholders, and faults |
 
+## Three testers at 99e0b8ff
+
+| Part | Finds | What held | Not tried |
+|---|---|---|---|
+| A record of racing calls | Bugs 3700 to 3702 | 13 runs with 275,614 calls and 467 faults, power losses included, and a clean `fsck`. The checker detects nine kinds of falsified records, but does not judge errors. | Restricted credentials, old kernels, io_uring, 32-bit calls and damaged blocks |
+| Clients, on three kernels | Bugs 3605, 3622, 3646 and 3662 | All 8,827 checks of pjdfstest; 77,692 operations of fsx; 2,235 saves beside shutdowns; git, make, SQLite and Node beside faults on 7.3 | fsstress, and git and make in guests |
+| The operator's tools | Bugs 3685 to 3687 | About 370 rounds of random faults with 1 to 5 replicas; 110 rounds of bit flips; 24 upgrades with a restore; 14 exports | The package, an interrupted `restore`, and the revocation of servers and edges |
+
+The record covers the promises B8, B9, D1, D8, D10, O1 to O3, O7, L1 and M1. Single probes cover L2, L10, L11, D12, D13, D15, O10, O15, S4, S6, S12, X2, X9 and X11.
+Its checker is among the [unmerged changes](unmerged-changes.md).
+
+### Leads without a script
+
+- `retired-store` outlives a rollback to 0.4.0, and `restore --server` fails if the backup's top-level `cluster-map` is damaged. Both were only read.
+- SQLite on two mounts missed a deadline of 100 s in both guests, on an overloaded host.
+- By the code, `remount,ro` without the package's helper removes the unmount hook.
+
+## Testers and a reviewer of the fixes after 99e0b8ff
+
+| Changes | Finds | What passed | Not tried |
+|---|---|---|---|
+| Paths, up to 976a63f7 | Bug 3624, and the regression 3625 | 85 kinds of calls beside closed and moved ancestors; git, make and SQLite beside renames and `chmod` | Restricted credentials, partitions, io_uring and old kernels |
+| Lost locks, read-aheads, spilled epochs and space, up to 976a63f7 | Bugs 3649 and 3703 | 11 loads on a full file system; 7,460 cancelled read-aheads; 80 MiB of spilled epochs beside faults | Guests, and a hung state directory |
+| Logs and appends, at 86901ae2 | Bugs 3606, 3608, 3609 and 3688 | 57 crashes of all servers beside damage; 2,373 records beside stores | Bugs 3682, 3686 and 3603 |
+
+No tester has tried the fixes of bugs 3605, 3607, 3623 to 3625, 3648 and 3688, nor those of 3462, 3468 to 3470 and 3661. A reviewer (a model) read them all, and found faults in the fixes of 3469, 3606 and 3641.
+
+### Leads without a script
+
+- Before Linux 6.18, `store_to_page` silently stores nothing if `fork` fails. By the code, `syncfs` can then succeed after a discard.
+- A restarted unmount hook keeps a forked copy of the daemon's memory.
+- The files of bugs 3506, 3625 and 3688 name narrow remainders that were only read.
+- `waiting_calls_reach_protected_objects.py` once gave `ENODATA`, at a load average of 770. It passed 24 further runs.
+
 ## Storage and tools, at 99e0b8ff
 
 A developer (a model) ran these.
@@ -149,6 +183,9 @@ bug 3453 and by a remainder of the checker's bug 3361. Seed 3442517, from an ear
 | 93734751 | 1 failure among 6,512 tests, in 1,647 s: ThreadSanitizer reported the first use of the default logger by two threads of a test. Each test program now creates it first. |
 | e7cdb694 | Passed: 6,509 tests and 72 expected failures, in 1,401 s with partly finished builds. |
 | e7cdb694 with `review-fixes` | 1 failure, in 1,494 s: the script of bug 3007 lost a record with `--32-bit` (bug 3507). |
+| 06ec6cb6 | 1 failure, in 1,710 s from a cold start: the script of limit 102 passed, by a race in that script. |
+| 99e0b8ff, beside other loads | Only some stages. `reproducers` failed in the same way, and passed with the corrected script. `cluster` failed one count of the kernel's inodes while another program dropped the machine's caches, and passed with descriptors that keep them. Each of the 30 scripts with a strict expected failure then showed its bug in 12 of 12 runs. |
+| 86901ae2 | 1 failure, in 1,665 s: a test did not find a table of the manual, whose header had changed. |
 
 The branch `release-0.4.0` (8d7ccda3) is not in this history, so its bugs 2400 and 2401 could not be compared with this code.
 
