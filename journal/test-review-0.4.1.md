@@ -273,3 +273,47 @@ Another developer (a model) read them, and ran the first on Linux 6.1, where it 
 |---|---|---|
 | `test_another_descriptor_in_a_private_table_makes_no_holder` | Before Linux 6.9 it is a strict expected failure, instead of skipped. | Stricter there, and equal on later kernels. It accepts any `OSError`, not only the `EIO` of bug 368. |
 | `AnAsynchronousWriteBeyondTheOverdraftChangesOnlyItsCount` | It also requires that the write still holds the lock of the inode (bug 651). | Stricter. Its steps and earlier assertions are unchanged. |
+
+## Sixth review
+
+An independent reviewer (a model) read the changes from 86901ae2 to 17154c9d, and compared the script of bug 3688 with the tester's original. It ran nothing.
+
+### Weaker than before
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| 51a6ba32 | `healed_logs_of_old_release_stop_shard.py --mixed` | Only server 2 stays on 0.4.0. In the original, server 1 did too. | An easier case. Justified: both refilled logs were on servers of 0.4.0, which is bug 3058 in that release. By the code, that shard does not start until one of them is upgraded, and no expected failure shows it. |
+| 51a6ba32 | The same script, in both variants | It accepts a leader in the log of any server, instead of server 0. | Justified: any server can win the election. As in the original, it does not read the saved files. |
+| 78fd31cb | `AReadBesideTheFirstPageFaultDoesNotShowAMisplacedAppend` | The appending thread has the registers of `write`. | The assertions are unchanged, but it no longer covers an append without registers. The line came with the wait of reads, which 17154c9d has undone, so it can be removed. |
+| 17154c9d | `AReadDoesNotShowAnAppendThatHasSleptThroughARecall` | It is an expected failure. It had to pass since 78fd31cb, which added it. | Justified: the fix is undone, and bug 3606 is open. It requires the exact wrong byte. |
+
+### As strict or stricter
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| a7713ec5 | `indirect_holders_of_lost_lock_write.py` | `--ambiguous-mapping` must pass, and has four more cases. The other mount also takes an `fcntl` lock. | Stricter. No earlier case holds a lock that conflicts with the new one, and their steps and expected results are unchanged. |
+| 45db354e, b8fddf22 | `open_reads_secret_deleted_while_closed.py` | It has the variant `--path-descriptor`, and creates a symlink for it. | Stricter. The default case does not use the symlink. |
+| b2f8214a | `test_package_includes_the_known_issues_and_the_changelog` | It also requires `README.md`. | Stricter. |
+| Several | `test_lost_lock_holders.py`, `page_cache_race_test.cpp`, `state_directory_test.cpp`, `recovery_test.cpp` | They have new tests. | No other existing test or fixture changes. |
+
+### Tests that can pass without their case, or depend on the kernel
+
+The reviewer of the source (a model) found these, and this review agrees.
+
+| Test | Gap |
+|---|---|
+| `killed_last_process_of_namespace_hangs.py`, without `--watchdog-last` | Since the fix of bug 3643, the daemon restarts the killed `unmount-hook`. It is then not the last process of its namespace, so the script probably passes without the fix of bug 3684. It should send `SIGSTOP` to the daemon before it kills the children. |
+| `open_reads_secret_deleted_while_closed.py` | It passes even if no reader races with the owner. It requires only one cycle, and accepts any error of a reader. |
+| `chown_of_listed_fifos_waits_for_watcher.py` | It is `fixed` and does not check the kernel release. By the entry of bug 3622, it fails before Linux 6.18. |
+
+### Results that depend on timing
+
+The only new `open` script, `lazy_umount_waits_for_stopped_daemon.py`, needs no race. These new `fixed` scripts can fail in only some runs:
+
+| Script | Limit |
+|---|---|
+| `open_passes_closed_ancestor_after_acl_error.py` | It runs a random race, whose last two causes were not traced. It failed in 1 of 96 runs before the last change, so the 120 passes since then are weak evidence. |
+| `owner_gets_estale_for_replaced_file.py` | It permits no error in 25 s of a random race, while two reasons for a restart still give `ESTALE` (bug 72). |
+| `open_reads_secret_deleted_while_closed.py`, `getxattr_reads_value_set_while_closed.py`, `appends_take_overdraft_of_mapped_stores.py` | Each runs a random race for 10 or 15 s. A failure is a defect even if it does not repeat. |
+| `concurrent_punches_hang.py` | The first of 64 concurrent punches, of 320 MiB in all, must return within 10 s. |
+| `refused_writers_delay_enospc.py` | 5 s for each of 20 writes, beside four processes that repeat a refused call without a delay. |
