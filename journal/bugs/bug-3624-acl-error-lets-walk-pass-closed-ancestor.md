@@ -1,6 +1,6 @@
 # Bug 3624: a call passes a closed ancestor after `EACCES` for an ACL
 
-Status: fixed.
+Status: fixed, except for [bug 3626](bug-3626-ignored-reply-lets-walk-pass.md).
 
 Found by an independent tester (a model), in the fixes of bugs 3503 and 3620. 0.4.0 has it.
 
@@ -19,8 +19,8 @@ A caller counts as checked only after a success or `ESTALE`.
 
 With only that, the owner's mount still gave a secret in 1 of 24 runs. Two more races follow from the code, and neither was traced:
 
-- The kernel can ignore a reply that denies search, and check the former mode. Such a reply now leaves the caller unchecked. A secret was then read in 1 of 96 runs.
-- A thread can be preempted before and after the kernel reads a mode that existed only while the path was closed. An OPEN now repeats that check if an ancestor was recently closed or moved. All of 120 runs then passed.
+- The kernel can ignore a reply that denies search, and check the former mode. Its fix was undone; see bug 3626.
+- A thread can be preempted before and after the kernel reads a mode that existed only while the path was closed. An OPEN now repeats that check if an ancestor was recently closed or moved.
 
 ## Tests
 

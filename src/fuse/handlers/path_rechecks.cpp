@@ -213,25 +213,6 @@ void record_check(const FuseRequest& request, InodeId ancestor_id) {
       get_adapter(request.handle).get_runner().get_last_held_sequence());
 }
 
-// Whether the reply denies search in a recorded directory. The kernel can ignore that reply, and
-// check the former mode until the thread that has changed it runs. So the walk stays unchecked.
-bool denies_search(const FuseRequest& request, const client::InodeView& inode) {
-  if (inode.access->type() != proto::FILE_TYPE_DIRECTORY || request.caller.is_root() ||
-      get_recalled_ancestors(request).list_former_states(inode.inode_id).empty()) {
-    return false;
-  }
-  const Result<void> result = request.caller.check_access(*inode.access, X_OK);
-  return !result && result.error().code == std::errc::permission_denied;
-}
-
-void record_step(const FuseRequest& request, InodeId inode_id, bool is_search_denied) {
-  if (is_search_denied) {
-    get_recalled_ancestors(request).record_check(inode_id, get_caller_id(request), UINT64_MAX);
-  } else {
-    record_check(request, inode_id);
-  }
-}
-
 // A call restarts only once. So after a restart, a recall with an unseen result does not count.
 bool may_have_had_only_closed_path(const FuseRequest& request, InodeId inode_id) {
   RecalledAncestors& recalled = get_recalled_ancestors(request);
@@ -462,10 +443,8 @@ Result<void> recheck_lookup_path(FuseRequest& request, client::Operation& operat
 void record_lookup_step(const FuseRequest& request, InodeId parent_id, std::string_view name,
                         InodeId old_child_id, const std::optional<client::InodeView>& child) {
   RecalledAncestors& recalled = get_recalled_ancestors(request);
-  const bool is_search_denied = child && denies_search(request, *child);
-  const uint64_t sequence = get_coherence(request).get_requests().allocate_sequence();
   recalled.record_lookup(get_caller_id(request), parent_id, child ? child->inode_id : 0,
-                         is_search_denied ? 0 : sequence);
+                         get_coherence(request).get_requests().allocate_sequence());
   if (recalled.is_empty() || !child) {
     return;
   }
@@ -476,12 +455,12 @@ void record_lookup_step(const FuseRequest& request, InodeId parent_id, std::stri
   if (has_lost_parent(request, *child)) {
     recalled.track_callers(child->inode_id);
   }
-  record_step(request, child->inode_id, is_search_denied);
+  record_check(request, child->inode_id);
 }
 
 void record_permission_step(const FuseRequest& request, const client::InodeView& inode) {
   if (!get_recalled_ancestors(request).is_empty() && !has_lost_parent(request, inode)) {
-    record_step(request, inode.inode_id, denies_search(request, inode));
+    record_check(request, inode.inode_id);
   }
 }
 
