@@ -6,7 +6,7 @@ Found by a developer (a model), with the script of that bug.
 
 ## Symptom
 
-An owner repeatedly closes a directory, loosens a file beneath it, undoes that, and opens the directory again. Another user of that mount read the file in 1 of 24 runs, with only the first fix of bug 3624.
+An owner repeatedly closes a directory, loosens a file beneath it, undoes that, and opens the directory again. Another user of that mount read the file in 2 of 24 runs.
 
 ## Cause
 
@@ -20,4 +20,4 @@ in seeds 3 and 4 of `tests/cluster/test_differential.py`. That part was undone.
 ## Tests
 
 `tests/reproducers/permissions/open_passes_closed_ancestor_after_acl_error.py` and `getxattr_reads_value_set_while_closed.py` are marked as races.
-The variant `--remote` of the first must pass, and guards the fix of bug 3624.
+The variant `--remote` of the first passed 24 of 24 runs. It must pass, and guards the fix of bug 3624.

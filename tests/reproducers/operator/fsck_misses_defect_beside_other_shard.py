@@ -14,7 +14,7 @@ import threading
 import time
 
 from support.cluster import start_cluster
-from support.processes import EPOCHFS, run_command, run_epochfs, run_with_timeout
+from support.processes import EPOCHFS, require_within, run_command, run_epochfs, run_with_timeout
 from support.runner import IS_CONTROL, Outcome, run_reproducer
 
 
@@ -23,6 +23,15 @@ def create_files(directory, stop_event):
     while not stop_event.is_set():
         (directory / f"unrelated-{index}").write_text("data")
         index += 1
+
+
+def find_mount_of_shard(cluster, shard_id):
+    """The servers choose home shards by load, so this restarts a mount if none has `shard_id`."""
+    for index in reversed(range(3)):
+        if cluster.get_status(index)["session"]["session_id"] >> 48 == shard_id:
+            return cluster.get_mount_path(index)
+    cluster.restart_node("mount-0")
+    return None
 
 
 def check_fsck():
@@ -50,11 +59,9 @@ def check_fsck():
         os.rename(backup_directory, shard_directory)
         cluster.start_node("server-0")
         time.sleep(3)
-        mount_path = None
         for index in range(3):
             cluster.start_node(f"mount-{index}")
-            if cluster.get_status(index)["session"]["session_id"] >> 48 == 1:
-                mount_path = cluster.get_mount_path(index)
+        mount_path = require_within(lambda: find_mount_of_shard(cluster, 1), 60, "a home shard")
 
         def run_fsck(label):
             exit_status, output = run_with_timeout([EPOCHFS, "fsck", mount_path], 60)
