@@ -124,6 +124,7 @@ the code at that time; [the manual](../docs/architecture.md) describes the prese
 
 - [The baseline](baseline.md)
 - [The benchmark suite](benchmark-suite.md)
+- [Where the time goes](where-the-time-goes.md)
 - [The figures of 0.1.0](performance-0.1.0.md)
 - [A whole office behind one link](office-builds.md)
 - [Scale: 1,000 clients, 20 servers, 40 million files](scale.md)
