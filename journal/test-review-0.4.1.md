@@ -317,3 +317,12 @@ The only new `open` script, `lazy_umount_waits_for_stopped_daemon.py`, needs no 
 | `open_reads_secret_deleted_while_closed.py`, `getxattr_reads_value_set_while_closed.py`, `appends_take_overdraft_of_mapped_stores.py` | Each runs a random race for 10 or 15 s. A failure is a defect even if it does not repeat. |
 | `concurrent_punches_hang.py` | The first of 64 concurrent punches, of 320 MiB in all, must return within 10 s. |
 | `refused_writers_delay_enospc.py` | 5 s for each of 20 writes, beside four processes that repeat a refused call without a delay. |
+
+## After 17154c9d
+
+A reviewer (a model) read these changes.
+
+| Test | Change | Result |
+|---|---|---|
+| The scripts of bugs 337 and 3061 | They repeat a setup step: a mount's start, and a round of overwrites | As strict. The first choice of home shards in 337's script still has no repetition. |
+| `open_passes_closed_ancestor_after_acl_error.py` | `fixed` became `race`, for bug 3626 | Weaker, and justified. `--remote` must still pass. |

@@ -19,5 +19,5 @@ in seeds 3 and 4 of `tests/cluster/test_differential.py`. That part was undone.
 
 ## Tests
 
-`tests/reproducers/permissions/open_passes_closed_ancestor_after_acl_error.py` and `getxattr_reads_value_set_while_closed.py` are marked as races.
-The variant `--remote` of the first passed 24 of 24 runs. It must pass, and guards the fix of bug 3624.
+`tests/reproducers/permissions/open_passes_closed_ancestor_after_acl_error.py` is marked as a race.
+Its variant `--remote` and `getxattr_reads_value_set_while_closed.py` each passed 24 of 24 runs. They must pass, and guard the fix of bug 3624.
