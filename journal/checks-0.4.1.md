@@ -203,3 +203,14 @@ on an otherwise idle machine with 32 vCPUs of an AMD EPYC. The figures are the m
 | Total over that on ext4 | 3.18 (2.85 to 3.18) | 3.15 (2.62 to 3.42) |
 
 The differences are within the noise. The cluster has edges; bug 3004 records what `close` now costs without them.
+
+A later comparison, by the same method, shows a cost. The host contended the slowest run of 17154c9d.
+
+| Phase | edc627d0 | 17154c9d |
+|---|---|---|
+| Unpack | 86.9 (86.7 to 95.7) | 109.4 (104.8 to 132.5) |
+| Build | 34.2 (33.4 to 34.3) | 37.0 (36.0 to 45.5) |
+| Total | 145.9 (143.4 to 153.7) | 168.7 (166.3 to 206.1) |
+| Total over that on ext4 | 2.80 (2.79 to 2.99) | 3.20 (3.13 to 3.86) |
+
+Unpacking takes 26% longer, and the whole job 16%. No profile shows which fix costs that.
