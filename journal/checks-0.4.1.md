@@ -187,6 +187,7 @@ bug 3453 and by a remainder of the checker's bug 3361. Seed 3442517, from an ear
 | 99e0b8ff, beside other loads | Only some stages. `reproducers` failed in the same way, and passed with the corrected script. `cluster` failed one count of the kernel's inodes while another program dropped the machine's caches, and passed with descriptors that keep them. Each of the 30 scripts with a strict expected failure then showed its bug in 12 of 12 runs. |
 | 86901ae2 | 1 failure, in 1,665 s: a test did not find a table of the manual, whose header had changed. |
 | 17154c9d | Two seeds of the comparison with ext4 gave `ESTALE`, through a part of the fix of bug 3624 that was then undone (bug 3626). Beside other loads, two scripts could not set up their cases: that of bug 337 got no mount on shard 1, and that of bug 3061 no compaction. Both now repeat that step. |
+| 27995f1e | 1 failure, in 1,498 s with partly finished builds: a secret attribute was read once (bug 3626). |
 
 The branch `release-0.4.0` (8d7ccda3) is not in this history, so its bugs 2400 and 2401 could not be compared with this code.
 

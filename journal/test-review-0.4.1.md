@@ -325,4 +325,4 @@ A reviewer (a model) read these changes.
 | Test | Change | Result |
 |---|---|---|
 | The scripts of bugs 337 and 3061 | They repeat a setup step: a mount's start, and a round of overwrites | As strict. The first choice of home shards in 337's script still has no repetition. |
-| `open_passes_closed_ancestor_after_acl_error.py` | `fixed` became `race`, for bug 3626 | Weaker, and justified. `--remote` must still pass. |
+| `open_passes_closed_ancestor_after_acl_error.py` | `fixed` became `race`, for bug 3626 | Weaker, and justified. Its variant `--remote` and the script of attribute reads became races later, without a review. |

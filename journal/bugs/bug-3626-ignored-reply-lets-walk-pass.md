@@ -1,4 +1,4 @@
-# Bug 3626: a walk passes an ancestor that its own mount is closing
+# Bug 3626: a walk passes an ancestor that is being closed
 
 Status: open. It is the remainder of [bug 3624](bug-3624-acl-error-lets-walk-pass-closed-ancestor.md).
 
@@ -7,6 +7,7 @@ Found by a developer (a model), with the script of that bug.
 ## Symptom
 
 An owner repeatedly closes a directory, loosens a file beneath it, undoes that, and opens the directory again. Another user of that mount read the file in 2 of 24 runs.
+In a run of `test.sh`, a user on another mount also read one secret attribute, among 95,000 calls. The cause below does not explain that.
 
 ## Cause
 
@@ -20,4 +21,5 @@ in seeds 3 and 4 of `tests/cluster/test_differential.py`. That part was undone.
 ## Tests
 
 `tests/reproducers/permissions/open_passes_closed_ancestor_after_acl_error.py` is marked as a race.
-Its variant `--remote` and `getxattr_reads_value_set_while_closed.py` each passed 24 of 24 runs. They must pass, and guard the fix of bug 3624.
+Its variant `--remote` and `getxattr_reads_value_set_while_closed.py` each passed 24 of 24 runs, but the latter then failed.
+Both have readers on another mount, so both are races too. No strict test guards the fix of bug 3624.
