@@ -10,6 +10,7 @@ threaded_labels="^($(IFS='|' && echo "${threaded_tests[*]}"))$"
 clang_options=(-DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19
   -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold)
 report_directory=$PWD/build/reports
+background_pids=()
 export TSAN_OPTIONS="suppressions='$PWD/tests/thread_sanitizer.supp'"
 
 # Usage: configure_build DIRECTORY CMAKE_OPTION...
@@ -166,13 +167,14 @@ run_stages() {
 start_background_stages() {
   set -m
   { chrt --idle --pid 0 "$BASHPID" && run_stages "$@"; } &
-  background_pid=$!
+  background_pids+=("$!")
   set +m
-  trap 'kill -- "-$background_pid" 2>/dev/null || true' EXIT
+  trap 'kill -- "${background_pids[@]/#/-}" 2>/dev/null || true' EXIT
 }
 
 wait_for_background_stages() {
-  wait "$background_pid"
+  wait "${background_pids[@]}"
+  background_pids=()
   trap - EXIT
 }
 
@@ -186,6 +188,7 @@ run_all_stages() {
   # No compiler runs from here on, because the tests of real programs have time limits. The tests
   # that call sync(2) run one at a time, and leave most cores to those that use simulated time.
   start_background_stages unit_asan
+  start_background_stages kernels_smoke
   run_stages sync
   wait_for_background_stages
   run_stages threads threads_asan threads_tsan cluster cluster_tsan reproducers
