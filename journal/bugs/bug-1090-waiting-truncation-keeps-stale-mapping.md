@@ -59,7 +59,11 @@ blocks are in memory. A truncation of any other file with an `O_RDWR` descriptor
 expected failures. `SucceedsAfterAnOutageOfAllServers` still passes, and `KeepsNoStalePageIfItsCallIsUnknown` covers the error.
 `StoreOverdraft.CreditCoversTheLastPageOfAnExtendingTruncationInACut` covers the credit.
 
-## Test of what remains
+## What remains
 
-No expected failure exists. The call must lose a race for its grant between two requests, with an exhausted overdraft credit, and no run has shown that
-([bug 3365](bug-3365-extension-that-waits-for-space-gives-eio.md)). `KeepsNoStalePageIfItsCallIsUnknown` reaches the same `EIO` by another trigger.
+`FullFileSystem.ExtensionsBeyondTheGrantAndTheCreditSucceedAfterAnOutageOfAllServers` is the expected failure. The grant covers each of 136 extensions at its GETXATTR, and the outage starts before
+their SETATTRs. The grant and the overdraft credit cover 82 of them, and 54 give `EIO`. Only the kernel model has shown that.
+
+An attempt made `may_truncation_wait` true for each file with reserved pages and a partial last block, whatever the grant. That test then passed. But each truncation of such a file dropped its
+pages, and so exposed it to [bug 11](bug-011-direct-read-into-mapping.md) on one mount without a fault. Beside a loop of `ftruncate`, `process_vm_writev` into a mapping lost 6 to 11 of 20 MiB in 3 of 3 runs,
+and nothing in 3 runs without the attempt. Lost data is worse than the false error, so it was undone. A page can also be reserved after the GETXATTR, so a complete fix would drop the pages at every truncation.

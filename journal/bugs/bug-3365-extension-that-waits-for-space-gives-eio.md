@@ -26,4 +26,4 @@ While the grant is that small, each truncation of such a file costs one more req
 
 ## What remains
 
-By the code, the grant can still be used up or recalled between the truncation's GETXATTR and its SETATTR. No test has shown that.
+The grant can still be used up or recalled between the truncation's GETXATTR and its SETATTR. Bug 1090 has the expected failure and a failed attempt.

@@ -446,6 +446,45 @@ TEST_P(FullFileSystem, AnExtensionThatWaitsForSpaceSucceedsAfterAnOutageOfAllSer
   EXPECT_EQ(remote_.read_file(get_path(0)), "s" + std::string(kPageBytes - 1, '\0'));
 }
 
+// The grant covers each last page at its GETXATTR. The outage starts while the calls wait for the
+// locks of their inodes, and together they need more than the grant and the overdraft credit.
+TEST_P(FullFileSystem, ExtensionsBeyondTheGrantAndTheCreditSucceedAfterAnOutageOfAllServers) {
+  constexpr uint64_t kFileCount = kCapacityBlockCount + (kStoreOverdraftBytes / kBlockBytes) + 8;
+  while (files_.size() < kFileCount) {
+    add_sparse_file(1, 0, "a");
+  }
+  run_thread([&] {
+    ASSERT_OK(write_file(files_[0], 1, "b"));  // Acquires a grant.
+    for (const File& file : files_) {
+      ASSERT_OK(truncate_file(file, 1));  // Acquires the leases for the next GETXATTR.
+      ASSERT_OK(sync_file(file));
+      ASSERT_TRUE(store_byte(file, 0));
+    }
+  });
+  int error_count = 0;
+  for (const File& file : files_) {
+    start_thread([&] {
+      const Semaphore::Guard lock(machine_.scheduler, file.get_inode().lock, /*is_exclusive=*/true);
+      machine_.scheduler.sleep_for(1s);
+    });
+    start_thread([&] {
+      machine_.scheduler.sleep_for(1ms);
+      machine_.scheduler.get_current_thread().system_call =
+          fmt::format("{} 0 0 0 0 0", SYS_ftruncate);
+      const Result<void> result = truncate_file(file, kBlockBytes);
+      EXPECT_THAT(result, testing::AnyOf(Succeeds(), FailsWith(std::errc::io_error),
+                                         FailsWith(std::errc::no_space_on_device)));
+      error_count += !result && result.error().code == std::errc::io_error ? 1 : 0;
+    });
+  }
+  cluster_.run_for(500ms);
+  cluster_.crash_all_servers();
+  cluster_.run_for(3 * cluster_.get_options().lease_duration);
+  cluster_.restart_all_servers();
+  run_thread();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_count, 0) << "bug 1090", "bug 1090");
+}
+
 INSTANTIATE_TEST_SUITE_P(KernelVersion, FullFileSystem,
                          testing::Values(kOldestVersion, kPruneVersion));
 
