@@ -26,4 +26,4 @@ git show "$(git log -1 --format=%h --diff-filter=A -- drafts/tester-record-check
 The same command restores `tester-racing-recorders`, which checks locks, access and cuts beside racing calls, and `last-page-reads`, the unfinished fix of
 [bug 410](bugs/bug-410-preempted-read-returns-padding.md). The latter also has early versions of changes that are merged.
 
-`tester-racing-history` has both recorders, and a later one that judges racing calls. `tester-lost-lock-prefetch` has the scripts that showed bugs 3649 and 3703.
+`tester-racing-history` has both recorders, and a later one that judges racing calls. `tester-lost-lock-prefetch` has the script that showed bug 3703.

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <set>
 #include <span>
+#include <vector>
 
 #include "client/client.h"
 #include "fuse/handlers/request_runner.h"
@@ -15,6 +17,8 @@
 #include "fuse/transport/libfuse.h"
 
 namespace epochfs::fuse {
+
+class FuseAdapter;
 
 // The rules that depend on what the processes of this mount have open: ETXTBSY across mounts, and
 // the errors after a lost file lock. Follows the threading rule of its Runtime.
@@ -80,6 +84,9 @@ class ProcessChecks {
  private:
   [[nodiscard]] Result<void> check_no_lost_lock(FuseRequest& request,
                                                 std::span<const pid_t> thread_ids);
+  // Starts the scan or probe that the check of `request` needs after `result`, if there is one.
+  [[nodiscard]] bool start_check_job(FuseRequest& request, const Result<void>& result);
+  void resume_check_waiters(FuseAdapter& adapter, pid_t thread_id);
   // See lost_mappings.cpp.
   [[nodiscard]] Result<void> isolate_lost_mappings(FuseRequest& open, client::Operation& operation,
                                                    InodeId inode_id);
@@ -96,7 +103,10 @@ class ProcessChecks {
   // on that, because an exiting process cannot be probed.
   std::set<uint64_t> verified_handles_;
   // A write-back scans the other openers on the event loop, so all write-backs share the results.
-  std::unique_ptr<LostLockCheck> write_back_check_;
+  std::shared_ptr<LostLockCheck> write_back_check_;
+  // One thread can send thousands of asynchronous requests, so it has one scan or probe at a time.
+  // The requests that wait for that job, by thread.
+  std::map<pid_t, std::vector<FuseRequestPointer>> check_waiters_;
 };
 
 }  // namespace epochfs::fuse

@@ -44,7 +44,7 @@ struct FuseRequest : Request {
   std::string_view data;
 
   // Owned by ProcessChecks.
-  std::unique_ptr<LostLockCheck> lost_lock_check;
+  std::shared_ptr<LostLockCheck> lost_lock_check;
   bool has_checked_lost_mappings = false;
 
   // Owned by RequestRunner.

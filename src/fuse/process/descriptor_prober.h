@@ -19,9 +19,10 @@ class DescriptorProber {
  public:
   struct Probe {
     InodeId inode_id = 0;
+    bool expects_duplicates = false;  // It then waits while too many closes are unfinished.
     std::function<std::vector<FileDescriptor>()> work;  // Runs on another thread.
     // Runs as a later task, before the duplicates are closed. Without `is_finished`, `work` is
-    // blocked or has been skipped.
+    // blocked or has not started within the timeout.
     std::function<void(bool is_finished)> on_done;
   };
 
@@ -42,12 +43,15 @@ class DescriptorProber {
  private:
   using ProbeKey = std::pair<InodeId, uint64_t>;
 
+  void run_probe(const ProbeKey& key, Runtime::TimerId timer_id, const Probe& probe);
+  void finish_probe(const ProbeKey& key);
   void resume_waiters(const ProbeKey& key);
   void wait_for_closes(InodeId inode_id, uint64_t max_probe_id, const Task& task);
 
   Runtime& runtime_;
   Kernel& kernel_;
   std::map<ProbeKey, std::vector<Task>> waiters_;  // Of each unfinished probe.
+  std::map<uint64_t, Task> deferred_starts_;       // By probe id.
   uint64_t last_probe_id_ = 0;
   size_t unfinished_close_count_ = 0;
   Lifetime lifetime_;

@@ -52,9 +52,8 @@ struct HandleCandidates {
   bool is_probed = false;
   std::optional<std::set<InodeId>> mapped_inode_ids;  // Of this mount, if the probe has read them.
 
-  [[nodiscard]] bool has_candidate() const {
-    return may_have_mapping || (descriptors && !descriptors->empty());
-  }
+  [[nodiscard]] bool has_descriptor() const { return descriptors && !descriptors->empty(); }
+  [[nodiscard]] bool has_candidate() const { return may_have_mapping || has_descriptor(); }
 };
 
 // Excludes each descriptor with another handle, an absent mapping, and everything if the process

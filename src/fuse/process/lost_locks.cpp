@@ -55,6 +55,7 @@ void record_lock_origin(HandleTable& handles, uint64_t file_handle, pid_t thread
 Result<void> LostLockCheck::check_threads(const client::Client& client, const HandleTable& handles,
                                           std::span<const pid_t> thread_ids, bool may_postpone) {
   may_postpone_ = may_postpone;
+  unread_thread_id_.reset();
   std::map<InodeId, uint32_t> lost_handle_counts;
   for (const uint64_t file_handle : client.get_lost_lock_handles()) {
     const FileHandle* handle = handles.find_handle(file_handle);
@@ -84,7 +85,7 @@ Result<void> LostLockCheck::check_threads(const client::Client& client, const Ha
         continue;
       }
       if (may_postpone && !caller.has_read_origins && !caller.ancestry.origins.empty()) {
-        unread_caller_ = &caller;
+        unread_thread_id_ = thread_id;
         return tl::unexpected(Error{kPostponed});
       }
       ASSIGN_OR_RETURN(
@@ -101,15 +102,37 @@ Result<void> LostLockCheck::check_threads(const client::Client& client, const Ha
   return {};
 }
 
+bool LostLockCheck::has_passed(const client::Client& client, const HandleTable& handles,
+                               std::span<const pid_t> thread_ids) const {
+  return std::ranges::all_of(client.get_lost_lock_handles(), [&](uint64_t file_handle) {
+    return handles.find_handle(file_handle) == nullptr ||
+           std::ranges::all_of(thread_ids, [&](pid_t thread_id) {
+             return passed_checks_.contains({thread_id, file_handle});
+           });
+  });
+}
+
 std::optional<std::vector<ProcessOrigin>> LostLockCheck::get_unread_origins() const {
-  return unread_caller_ != nullptr ? std::optional(unread_caller_->ancestry.origins) : std::nullopt;
+  return unread_thread_id_ ? std::optional(callers_.at(*unread_thread_id_).ancestry.origins)
+                           : std::nullopt;
 }
 
 void LostLockCheck::record_origins(std::vector<ProcessOrigin> origins) {
-  if (Caller* caller = std::exchange(unread_caller_, nullptr)) {
-    caller->ancestry.origins = std::move(origins);
-    caller->has_read_origins = true;
+  const pid_t thread_id = std::exchange(unread_thread_id_, std::nullopt).value();
+  Caller& caller = callers_.at(thread_id);
+  // An unknown origin matches each handle. If its process has exited, the new ancestry decides.
+  for (const ProcessOrigin& origin : origins) {
+    if (origin.start_ticks != UINT64_MAX) {
+      continue;
+    }
+    if (Ancestry current = read_ancestry(thread_id);
+        std::ranges::count(current.process_ids, origin.process_id) == 0) {
+      caller = {.ancestry = std::move(current)};
+      return;
+    }
   }
+  caller.ancestry.origins = std::move(origins);
+  caller.has_read_origins = true;
 }
 
 HandleCandidates* LostLockCheck::find_unprobed_candidates() {

@@ -22,7 +22,8 @@ namespace epochfs::fuse {
 // Call it before each attempt to set a lock. Reads /proc only for the first one of the handle.
 void record_lock_origin(HandleTable& handles, uint64_t file_handle, pid_t thread_id);
 
-// Finds the holders of the file locks that were lost with an earlier session, for one request.
+// Finds the holders of the file locks that were lost with an earlier session. It keeps what it has
+// read, so it serves only requests that have arrived before its first use.
 class LostLockCheck {
  public:
   explicit LostLockCheck(dev_t device_number) : required_scan_{.device_number = device_number} {}
@@ -35,6 +36,9 @@ class LostLockCheck {
   // the check. If get_unread_origins has a value, it calls read_origins and record_origins instead.
   [[nodiscard]] Result<void> check_threads(const client::Client& client, const HandleTable& handles,
                                            std::span<const pid_t> thread_ids, bool may_postpone);
+  // Whether check_threads has already excluded each thread as a holder of each lost lock.
+  [[nodiscard]] bool has_passed(const client::Client& client, const HandleTable& handles,
+                                std::span<const pid_t> thread_ids) const;
   [[nodiscard]] const DescriptorScan& get_required_scan() const { return required_scan_; }
   void record_scan(const DescriptorScan& scan);
   [[nodiscard]] std::optional<std::vector<ProcessOrigin>> get_unread_origins() const;
@@ -80,8 +84,8 @@ class LostLockCheck {
   std::map<pid_t, std::set<InodeId>> mapped_inode_ids_;  // By process.
   // By opening thread and FileHandle::owner_process_id.
   std::map<std::pair<pid_t, pid_t>, std::optional<pid_t>> opener_ids_;
-  std::map<pid_t, Caller> callers_;  // By thread.
-  Caller* unread_caller_ = nullptr;  // The check waits for its origins.
+  std::map<pid_t, Caller> callers_;        // By thread.
+  std::optional<pid_t> unread_thread_id_;  // The check waits for its origins.
   // By process, orphan and handle.
   std::map<std::tuple<pid_t, pid_t, uint64_t>, HandleCandidates> candidates_;
   // By thread and handle. A request must not fail a repeated check after its mutation.
