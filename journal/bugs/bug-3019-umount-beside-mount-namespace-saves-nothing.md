@@ -19,7 +19,7 @@ mount. So the daemon received nothing before the call returned.
 That close sends a FLUSH, and the file does not keep the mount busy. The child process `unmount-hook` therefore makes a file without a name the accounting file of its own PID namespace.
 The daemon treats the FLUSH as a save. It fails the STATFS of that file, so the kernel writes no record, and the machine's own accounting is unaffected.
 
-The hook covers the daemon's mount point. The unmount of a copy waits only if it is the last mount, as on any file system. `mount -o remount,ro` without the helper saves, and ends the hook.
+The hook covers the daemon's mount point. The unmount of a copy waits only if it is the last mount, as on any file system. `mount -o remount,ro` without the helper saves, and ends the hook until its restart (bug 3841).
 
 ## Rejected fixes
 

@@ -24,4 +24,4 @@ the write-backs, but for no save.
 ## Cost
 
 Before Linux 6.16, such a mount takes a loop device and a child process, its type is `fuseblk.epochfs`, and its unmount waits for a paused daemon.
-[Bug 3660](bug-3660-umount-without-loop-device-loses-store.md) remains.
+[Bug 3660](bug-3660-umount-without-loop-device-loses-store.md) was its remainder.

@@ -24,7 +24,8 @@ None showed an early WRITE, so none reached the deadlock.
 A trace showed that the store wakes the flusher but does not sleep, so the flusher must preempt it.
 
 With `SCHED_FIFO` for the kernel's workers, one of four starts had a store that waited for its WRITE. That was the changed build on Linux 6.1, which started.
-Repeat that with the earlier build.
+A build that stored in the daemon again then started 12 of 12 times on each of the two kernels, with that policy and the trigger of bug 3460.
+Those runs did not record whether a store waited.
 
 ## Tests
 
@@ -32,4 +33,4 @@ None.
 
 ## Cost
 
-One `fork` at the start of the relay, and one for each of its failed saves.
+One child process for each relay (bug 3840).

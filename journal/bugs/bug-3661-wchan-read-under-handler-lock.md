@@ -19,7 +19,8 @@ unmount, holds no lock.
 
 ## Tests
 
-None shows the deadlock. The kernel model has no `wchan` any longer, so its tests of a stalled write use the stack.
+None shows the deadlock. The kernel model aborts at each read of `wchan`. With that read restored, `AFaultSucceedsAfterATruncationWhoseReturnWasNotObserved` and
+`TheFirstPageFaultSucceedsIfItBlocksAMisplacedAppend` of `PageCacheRace` fail.
 
 ## Cost
 

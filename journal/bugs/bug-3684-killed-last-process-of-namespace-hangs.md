@@ -23,6 +23,9 @@ The daemon and the watchdog each hold a descriptor of their mount namespace. Its
 `tests/reproducers/kernels/killed_last_process_of_namespace_hangs.py`, also with `--watchdog-last`, fails without the fix. It runs only in a guest, because the
 failure left a process that an abort of the connection did not free. So it has not run on Linux 7.3.
 
+Both variants of its first version passed on Linux 6.12 with a build that opened no such descriptor, because they did not check which process was the last. The script now
+stops the daemon, runs it without an unmount hook, and requires that one process remains in the namespace. Both variants then failed with that build.
+
 ## Cost
 
 One descriptor in each of the two processes.

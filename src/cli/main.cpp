@@ -8,10 +8,12 @@
 #include <exception>
 #include <span>
 #include <string>
+#include <string_view>
 #include <system_error>
 
 #include "cli/command.h"
 #include "monitor/log_format.h"
+#include "mount/unmount_hook.h"
 
 namespace epochfs::cli {
 namespace {
@@ -119,6 +121,10 @@ int run_program(int argument_count, char** arguments) {
 }  // namespace epochfs::cli
 
 int main(int argument_count, char** arguments) {
+  if (argument_count == 1 &&
+      std::string_view(arguments[0]) == epochfs::mount::UnmountHook::kProcessName) {
+    epochfs::mount::UnmountHook::hold_accounting_file();
+  }
   try {
     return epochfs::cli::run_program(argument_count, arguments);
   } catch (const std::exception& error) {

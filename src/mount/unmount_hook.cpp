@@ -17,15 +17,26 @@
 namespace epochfs::mount {
 namespace {
 
-// Sends the error number of acct(2) to `socket`. Follows the fork of a process with threads, so it
-// makes only async-signal-safe calls.
-[[noreturn]] void hold_accounting_file(int file, int socket) {
+// Follows the fork of a process with threads, so it makes only async-signal-safe calls.
+[[noreturn]] void run_child(int file, int socket, bool executes_program) {
   setsid();
-  prctl(PR_SET_NAME, "unmount-hook");
   std::ignore = chdir("/");
   dup2(socket, STDIN_FILENO);
   dup2(file, STDOUT_FILENO);
   close_range(STDOUT_FILENO + 1, UINT32_MAX, 0);  // The FUSE device would prevent an abort.
+  if (executes_program) {
+    execl("/proc/self/exe", UnmountHook::kProcessName, nullptr);
+    _exit(1);
+  }
+  UnmountHook::hold_accounting_file();
+}
+
+}  // namespace
+
+// Makes the standard output the accounting file, and sends the error number of acct(2) to the
+// standard input. Makes only async-signal-safe calls.
+void UnmountHook::hold_accounting_file() {
+  prctl(PR_SET_NAME, kProcessName);
   const int error_number = acct("/proc/self/fd/1") == 0 ? 0 : errno;
   close(STDOUT_FILENO);
   if (char byte = 0; write(STDIN_FILENO, &error_number, sizeof(error_number)) > 0) {
@@ -34,9 +45,18 @@ namespace {
   _exit(0);
 }
 
-}  // namespace
+// The execve can fail after an upgrade of the libraries.
+Result<std::unique_ptr<UnmountHook>> UnmountHook::restart(const fuse::MountLocator& locator) {
+  Result<std::unique_ptr<UnmountHook>> hook = start_child(locator, /*executes_program=*/true);
+  return hook ? std::move(hook) : start(locator);
+}
 
 Result<std::unique_ptr<UnmountHook>> UnmountHook::start(const fuse::MountLocator& locator) {
+  return start_child(locator, /*executes_program=*/false);
+}
+
+Result<std::unique_ptr<UnmountHook>> UnmountHook::start_child(const fuse::MountLocator& locator,
+                                                              bool executes_program) {
   const FileDescriptor file =
       locator.open_inode(fuse::kUnmountHookNodeId, fuse::kUnmountHookNodeId, /*thread_id=*/0);
   std::array<int, 2> ends{};
@@ -50,7 +70,7 @@ Result<std::unique_ptr<UnmountHook>> UnmountHook::start(const fuse::MountLocator
   start_required_thread([&](const auto&) {
     process_id = unshare(CLONE_NEWPID) == 0 ? fork() : -1;
     if (*process_id == 0) {
-      hold_accounting_file(file.get(), child_socket.get());
+      run_child(file.get(), child_socket.get(), executes_program);
     } else if (*process_id < 0) {
       process_id = make_system_error("cannot start a process in a new PID namespace");
     }

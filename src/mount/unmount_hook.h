@@ -20,9 +20,16 @@ namespace epochfs::mount {
 // has no other process, and the kernel writes no record.
 class UnmountHook {
  public:
+  static constexpr const char* kProcessName = "unmount-hook";
+
   // The mount must be writable and serve requests. Needs CAP_SYS_PACCT.
   [[nodiscard]] static Result<std::unique_ptr<UnmountHook>> start(
       const fuse::MountLocator& locator);
+  // Like start, but the child executes this program, and so keeps no copy of the daemon's caches.
+  [[nodiscard]] static Result<std::unique_ptr<UnmountHook>> restart(
+      const fuse::MountLocator& locator);
+  // The body of the child. main must call it if the name of the program is kProcessName.
+  [[noreturn]] static void hold_accounting_file();
   UnmountHook(const UnmountHook&) = delete;
   UnmountHook& operator=(const UnmountHook&) = delete;
   // Ends the child. Waits for the reply to the FLUSH, unless the connection is aborted.
@@ -35,6 +42,9 @@ class UnmountHook {
  private:
   UnmountHook(pid_t process_id, FileDescriptor socket)
       : process_id_(process_id), socket_(std::move(socket)) {}
+
+  [[nodiscard]] static Result<std::unique_ptr<UnmountHook>> start_child(
+      const fuse::MountLocator& locator, bool executes_program);
 
   pid_t process_id_;
   FileDescriptor socket_;  // The child exits when it is closed.

@@ -119,6 +119,11 @@ bool FuseAdapter::refuse_excess_open(fuse_req_t handle) {
   return true;
 }
 
+std::shared_ptr<RetainedMount> FuseAdapter::get_retained_mount(int open_flags) {
+  return mount_retainer_ && (open_flags & O_ACCMODE) == O_RDWR ? mount_retainer_->get_reference()
+                                                               : nullptr;
+}
+
 void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info& info) {
   const pid_t thread_id = fuse_req_ctx(handle)->pid;
   const KernelInode* inode = coherence_.get_inodes().find_inode(inode_id);
@@ -130,7 +135,8 @@ void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info&
       .mode = coherence_.get_writes().open_file(thread_id, inode_id, info.flags),
       .node_id = channel_.get_node_id(inode_id),
       .opener_thread_id = thread_id,
-      .may_change_file = (info.flags & (O_ACCMODE | O_CREAT)) != O_RDONLY};
+      .may_change_file = (info.flags & (O_ACCMODE | O_CREAT)) != O_RDONLY,
+      .retained_mount = get_retained_mount(info.flags)};
   info.fh = ++last_file_handle_;
   info.keep_cache = 1;
   info.direct_io = file.mode.is_direct ? 1 : 0;

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "client/client.h"
@@ -16,6 +17,7 @@
 #include "fuse/transport/fuse_channel.h"
 #include "fuse/transport/libfuse.h"
 #include "fuse/transport/page_expiry.h"
+#include "fuse/transport/retained_mount.h"
 #include "model/range_map.h"
 
 namespace epochfs::fuse {
@@ -46,7 +48,8 @@ struct OpenFile {
   pid_t user_thread_id = 0;  // The last of its callers that is known to be no io_uring worker.
   // The offset of its descriptor after its last append, if that had an outdated size.
   std::optional<uint64_t> wrong_offset;
-  RangeMap<bool> io_uring_ranges;  // By inode and offset; see record_io_uring_write.
+  RangeMap<bool> io_uring_ranges;                 // By inode and offset; see record_io_uring_write.
+  std::shared_ptr<RetainedMount> retained_mount;  // Optional.
 };
 
 // The state that the request handlers share, and the steps that they have in common. Follows the
@@ -90,6 +93,10 @@ class FuseAdapter {
 
   // Fails an OPEN or CREATE with ENFILE at `max_open_file_count`. Returns whether it has.
   [[nodiscard]] bool refuse_excess_open(fuse_req_t handle);
+  // Gives a RetainedMount to each later handle that needs one.
+  void start_retaining_mount(int device_descriptor) { mount_retainer_.emplace(device_descriptor); }
+  // Returns nullptr if a handle with `open_flags` needs none.
+  [[nodiscard]] std::shared_ptr<RetainedMount> get_retained_mount(int open_flags);
   // Fills `info` for the reply to an OPEN or CREATE.
   void open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info& info);
   void close_file(InodeId inode_id, uint64_t file_handle);
@@ -132,6 +139,7 @@ class FuseAdapter {
   std::unique_ptr<RequestRunner> runner_;
   std::unique_ptr<WriteBackQueue> write_back_queue_;
   absl::node_hash_map<uint64_t, OpenFile> open_files_;
+  std::optional<MountRetainer> mount_retainer_;
   ListingOffsets listing_offsets_;
   uint64_t last_file_handle_ = 0;
   bool has_refused_open_ = false;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <tuple>
 #include <utility>
 
 #include "model/range_map.h"
@@ -27,7 +28,7 @@ Result<void> SyncRelay::start_relaying(FuseAdapter& adapter,
                                        const FileDescriptor& connection_directory) {
   adapter_ = &adapter;
   RETURN_IF_ERROR(device_->start_relaying([this] { return save_changes(); }, connection_directory));
-  run_own_call([&adapter] { return adapter.get_channel().set_error_at_abort(); });
+  run_own_call([&adapter] { return adapter.get_channel().defer_write_back(); });
   return {};
 }
 
@@ -44,6 +45,7 @@ void SyncRelay::clear_errors(const Task& on_done) {
     syncfs(channel.get_locator()
                .open_file(adapter_->get_coherence().get_root_id(), FUSE_ROOT_ID, O_RDONLY)
                .get());
+    std::ignore = channel.defer_write_back();  // A failed save may have used the earlier one.
     runtime_.run_serialized(finish_once);
   });
 }
@@ -64,8 +66,9 @@ RelayDevice::SaveResult SyncRelay::save_changes() {
     start_save();
   });
   const RelayDevice::SaveResult result = pending_result.get();
-  if (result == RelayDevice::SaveResult::kFailed) {
-    run_own_call([this] { return ErrorFile::set_error(adapter_->get_channel().get_locator()); });
+  if (result == RelayDevice::SaveResult::kFailed &&
+      !run_own_call([this] { return adapter_->get_channel().set_error(); })) {
+    adapter_->get_channel().fail_deferred_write_back();
   }
   return result;
 }
@@ -101,14 +104,14 @@ void SyncRelay::finish_save(RelayDevice::SaveResult result) {
 }
 
 // The close of a descriptor can complete a lazy unmount, which waits for the thread of the device.
-void SyncRelay::run_own_call(std::function<FileDescriptor()> call) {
-  const auto has_returned = std::make_shared<std::promise<void>>();
-  const std::future<void> result = has_returned->get_future();
-  jobs_.submit_job([has_returned, call = std::move(call)] {
-    const FileDescriptor file = call();
-    has_returned->set_value();
+bool SyncRelay::run_own_call(std::function<ErrorFile::Attempt()> call) {
+  const auto has_succeeded = std::make_shared<std::promise<bool>>();
+  std::future<bool> result = has_succeeded->get_future();
+  jobs_.submit_job([has_succeeded, call = std::move(call)] {
+    const ErrorFile::Attempt attempt = call();
+    has_succeeded->set_value(attempt.has_succeeded);
   });
-  result.wait_for(kOwnCallTimeout);
+  return result.wait_for(kOwnCallTimeout) == std::future_status::ready && result.get();
 }
 
 }  // namespace epochfs::fuse

@@ -38,7 +38,8 @@ class SyncRelay {
   [[nodiscard]] RelayDevice::SaveResult save_changes();
   void start_save();
   void finish_save(RelayDevice::SaveResult result);
-  void run_own_call(std::function<FileDescriptor()> call);
+  // Returns false if `call` has failed or timed out.
+  bool run_own_call(std::function<ErrorFile::Attempt()> call);
 
   net::ThreadedRuntime& runtime_;
   FuseAdapter* adapter_ = nullptr;

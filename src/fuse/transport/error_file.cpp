@@ -1,9 +1,7 @@
 #include "fuse/transport/error_file.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
-#include <sys/socket.h>
-#include <sys/wait.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <array>
@@ -36,53 +34,6 @@ bool is_page_clean(const FileDescriptor& file) {
          status.dirty_count == 0 && status.write_back_count == 0;
 }
 
-// Stores to the first page of `file` once, and again for each byte from `socket`. Confirms each
-// store there. Follows the fork of a process with threads, so it makes only async-signal-safe
-// calls.
-[[noreturn]] void serve_stores(int file, int socket) {
-  dup2(socket, STDIN_FILENO);
-  dup2(file, STDOUT_FILENO);
-  close_range(STDOUT_FILENO + 1, UINT32_MAX, 0);  // The FUSE device would prevent an abort.
-  void* const page = mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, STDOUT_FILENO, 0);
-  // A store instruction would raise SIGBUS after an abort.
-  for (char byte = 0; page != MAP_FAILED && madvise(page, 1, MADV_POPULATE_WRITE) == 0 &&
-                      send(STDIN_FILENO, &byte, 1, MSG_NOSIGNAL) == 1 &&
-                      TEMP_FAILURE_RETRY(read(STDIN_FILENO, &byte, 1)) == 1;) {
-  }
-  _exit(0);
-}
-
-// The kernel can start a write-back during the store, whose fault then waits for that WRITE with
-// the lock of its address space. A worker may need that lock before it replies, so a child process
-// stores. The store repeats until `is_stored`. `write_back` precedes the end of the mapping.
-FileDescriptor store_to_page(const MountLocator& locator, uint64_t node_id,
-                             absl::FunctionRef<bool()> is_stored,
-                             absl::FunctionRef<void(const FileDescriptor&)> write_back) {
-  FileDescriptor file = locator.open_file(node_id, node_id, O_RDWR);
-  std::array<int, 2> ends{};
-  if (!file.is_valid() || socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
-    return file;
-  }
-  const FileDescriptor socket(ends[0]);
-  const pid_t child_id = fork();
-  if (child_id == 0) {
-    serve_stores(file.get(), ends[1]);
-  }
-  close(ends[1]);
-  for (char byte = 0; TEMP_FAILURE_RETRY(read(socket.get(), &byte, 1)) == 1;
-       send(socket.get(), &byte, 1, MSG_NOSIGNAL)) {
-    if (is_stored()) {
-      write_back(file);
-      break;
-    }
-  }
-  shutdown(socket.get(), SHUT_RDWR);
-  if (child_id > 0) {
-    TEMP_FAILURE_RETRY(waitpid(child_id, nullptr, 0));
-  }
-  return file;
-}
-
 }  // namespace
 
 bool ErrorFile::try_to_serve_request(const char* request, std::string& replies) {
@@ -108,6 +59,7 @@ bool ErrorFile::try_to_serve_request(const char* request, std::string& replies) 
       send_reply(0, get_struct_bytes(fuse_attr_out{.attr = attributes}));
       break;
     case FUSE_OPEN:
+      hook_handle_count_ += is_hook ? 1 : 0;
       send_reply(0, get_struct_bytes(fuse_open_out{.open_flags = is_hook ? 0U : FOPEN_NOFLUSH}));
       break;
     case FUSE_READ:
@@ -123,8 +75,10 @@ bool ErrorFile::try_to_serve_request(const char* request, std::string& replies) 
         send_reply(0, get_struct_bytes(fuse_write_out{.size = 1}));
       }
       break;
-    case FUSE_FSYNC:
     case FUSE_RELEASE:
+      hook_handle_count_ -= is_hook ? 1 : 0;
+      [[fallthrough]];
+    case FUSE_FSYNC:
       send_reply(0);
       break;
     default:
@@ -133,35 +87,75 @@ bool ErrorFile::try_to_serve_request(const char* request, std::string& replies) 
   return true;
 }
 
-FileDescriptor ErrorFile::set_error(const MountLocator& locator) {
-  return store_to_page(
-      locator, kFailingNodeId, [] { return true; },
-      [](const FileDescriptor& file) { fsync(file.get()); });
+ErrorFile::Attempt ErrorFile::set_error(const MountLocator& locator) {
+  Attempt attempt{locator.open_file(kFailingNodeId, kFailingNodeId, O_RDWR)};
+  run_with_process(attempt.file, [&](const StoreProcess& process) {
+    attempt.has_succeeded = process.dirty_page(attempt.file) && fsync(attempt.file.get()) != 0;
+  });
+  return attempt;
 }
 
-FileDescriptor ErrorFile::set_error_at_abort(
-    const MountLocator& locator, absl::FunctionRef<void(std::string_view)> write_reply) {
+ErrorFile::Attempt ErrorFile::defer_write_back(const MountLocator& locator,
+                                               ReplyWriter write_reply) {
+  // The kernel may write the page back before the store is complete.
   const auto try_to_start_deferring = [this] {
     const MutexLock lock(mutex_);
     is_deferring_ = !std::exchange(has_answered_write_, false);
     return is_deferring_;
   };
-  return store_to_page(
-      locator, kDeferringNodeId, try_to_start_deferring, [&](const FileDescriptor& file) {
-        sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
-        if (is_page_clean(file)) {
-          return;
-        }
-        {
-          const MutexLock lock(mutex_);
-          is_deferring_ = false;
-          if (deferred_request_id_ != 0) {
-            write_reply(
-                make_reply(deferred_request_id_, 0, get_struct_bytes(fuse_write_out{.size = 1})));
-          }
-        }
-        fsync(file.get());
-      });
+  Attempt attempt{locator.open_file(kDeferringNodeId, kDeferringNodeId, O_RDWR)};
+  run_with_process(attempt.file, [&](const StoreProcess& process) {
+    if (const MutexLock lock(mutex_); is_deferring_) {
+      attempt.has_succeeded = true;
+      return;
+    }
+    do {
+      if (!process.dirty_page(attempt.file)) {
+        return;
+      }
+    } while (!try_to_start_deferring());
+    sync_file_range(attempt.file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    attempt.has_succeeded = is_page_clean(attempt.file);
+    if (!attempt.has_succeeded) {
+      stop_deferring(/*error_number=*/0, write_reply);
+      fsync(attempt.file.get());
+    }
+  });
+  return attempt;
+}
+
+void ErrorFile::stop_deferring(int error_number, ReplyWriter write_reply) {
+  const MutexLock lock(mutex_);
+  is_deferring_ = false;
+  if (const uint64_t request_id = std::exchange(deferred_request_id_, 0); request_id != 0) {
+    const fuse_write_out result{.size = 1};
+    write_reply(make_reply(request_id, error_number,
+                           error_number == 0 ? get_struct_bytes(result) : std::string_view()));
+  }
+}
+
+// The first process stays, because a later fork can fail. A later one would keep a copy of the
+// daemon's caches.
+void ErrorFile::run_with_process(const FileDescriptor& file,
+                                 absl::FunctionRef<void(const StoreProcess&)> function) {
+  if (!file.is_valid()) {
+    return;
+  }
+  const MutexLock lock(process_mutex_);
+  const bool is_running = process_ && process_->unmap_page();
+  if (!is_running) {
+    Result<std::unique_ptr<StoreProcess>> process = StoreProcess::start();
+    if (!process) {
+      spdlog::warn("concurrent calls of syncfs may share one error: {}", process.error().message);
+      return;
+    }
+    process_ = std::move(*process);
+  }
+  function(*process_);
+  process_->unmap_page();
+  if (!is_running && std::exchange(has_started_process_, true)) {
+    process_.reset();
+  }
 }
 
 }  // namespace epochfs::fuse

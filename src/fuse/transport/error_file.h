@@ -2,13 +2,16 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 
 #include "base/file_descriptor.h"
 #include "base/mutex.h"
 #include "fuse/transport/mount_locator.h"
+#include "fuse/transport/store_process.h"
 
 namespace epochfs::fuse {
 
@@ -20,19 +23,36 @@ namespace epochfs::fuse {
 // byte that have no name, and that the daemon opens by handle. All methods are thread-safe.
 class ErrorFile {
  public:
+  using ReplyWriter = absl::FunctionRef<void(std::string_view)>;
+
+  struct Attempt {
+    FileDescriptor file;  // Its close can complete a lazy unmount.
+    bool has_succeeded = false;
+  };
+
   // Returns false if `request` is for another inode. Appends the reply, if any, to `replies`. Also
   // serves kUnmountHookNodeId, except for its FLUSH.
   [[nodiscard]] bool try_to_serve_request(const char* request, std::string& replies);
 
-  // The remaining methods send requests to the mount, and have no effect if it is unreachable or
-  // read-only. Each returns the descriptor that it has used.
-  [[nodiscard]] static FileDescriptor set_error(const MountLocator& locator);
-  // Leaves a write-back unanswered, so that the abort of the connection sets the error. Has no
-  // effect if sync(2) would wait for that write-back, as it does from Linux 6.16 on.
-  [[nodiscard]] FileDescriptor set_error_at_abort(
-      const MountLocator& locator, absl::FunctionRef<void(std::string_view)> write_reply);
+  [[nodiscard]] bool is_unmount_hook_open() const { return hook_handle_count_ != 0; }
+
+  // These two methods send requests to the mount, and fail if it is unreachable or read-only.
+  [[nodiscard]] Attempt set_error(const MountLocator& locator);
+  // Leaves a write-back unanswered, so that stop_deferring or the abort of the connection sets the
+  // error. Fails if sync(2) would wait for that write-back, as it does from Linux 6.16 on.
+  [[nodiscard]] Attempt defer_write_back(const MountLocator& locator, ReplyWriter write_reply);
+  // Answers that write-back, if there is one. Needs no path, descriptor or process.
+  void stop_deferring(int error_number, ReplyWriter write_reply);
 
  private:
+  // Does nothing if `file` is invalid, or if no process can start.
+  void run_with_process(const FileDescriptor& file,
+                        absl::FunctionRef<void(const StoreProcess&)> function);
+
+  Mutex process_mutex_;  // Precedes `mutex_`.
+  std::unique_ptr<StoreProcess> process_ ABSL_GUARDED_BY(process_mutex_);
+  bool has_started_process_ ABSL_GUARDED_BY(process_mutex_) = false;
+  std::atomic<int> hook_handle_count_ = 0;
   Mutex mutex_;
   bool is_deferring_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_answered_write_ ABSL_GUARDED_BY(mutex_) = false;  // So the page may be clean again.

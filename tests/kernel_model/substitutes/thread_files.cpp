@@ -102,6 +102,7 @@ std::vector<pid_t> list_processes() { return {}; }
 std::vector<pid_t> list_other_threads() { return kernel_model::list_thread_ids(); }
 
 std::ifstream open_thread_file(pid_t thread_id, std::string_view name) {
+  CHECK(name != "wchan", "the read of wchan would wait for an execve of thread_id={}", thread_id);
   const Thread* thread = kernel_model::find_thread(thread_id);
   const std::optional<std::string> text = thread ? make_thread_file(*thread, name) : std::nullopt;
   if (!text) {

@@ -4,6 +4,7 @@ Trigger: a program maps a file, closes it, stores to the mapping and unmaps it. 
 unmounted with umount(2). The daemon is paused meanwhile, as on a busy machine.
 Expected: another mount reads the store, like every other change that precedes an unmount.
 With --bind, the last mount is a bind mount. With --no-loop, the daemons get no loop device.
+With --lazy, `umount -l` precedes the store, so the end of the mapping completes the unmount.
 With --control, the mount has the default sync mode.
 """
 
@@ -16,8 +17,10 @@ import threading
 
 from support.cluster import start_cluster
 from support.files import LIBC, read_file, write_file
-from support.processes import run_command
+from support.processes import is_process_running, require_within, run_command
 from support.runner import IS_CONTROL, run_reproducer
+
+MNT_DETACH = 2
 
 
 def run_case():
@@ -37,12 +40,15 @@ def run_case():
         protection = mmap.PROT_READ | mmap.PROT_WRITE
         address = LIBC.mmap(None, 3, protection, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
         os.close(descriptor)
+        assert "--lazy" not in sys.argv or LIBC.umount2(mount_path.encode(), MNT_DETACH) == 0
         ctypes.memmove(address, b"new", 3)
         cluster.send_signal("mount-0", signal.SIGSTOP)
         threading.Timer(2, cluster.send_signal, ("mount-0", signal.SIGCONT)).start()
         assert LIBC.munmap(ctypes.c_void_p(address), 3) == 0
-        assert LIBC.umount2(mount_path.encode(), 0) == 0
-        return b"new", read_file(cluster.get_path(1, "table"))
+        assert "--lazy" in sys.argv or LIBC.umount2(mount_path.encode(), 0) == 0
+        content = read_file(cluster.get_path(1, "table"))
+        require_within(lambda: not is_process_running(cluster.pids["mount-0"]), 30, "the exit")
+        return b"new", content
 
 
 run_reproducer(run_case)

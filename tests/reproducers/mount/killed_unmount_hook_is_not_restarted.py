@@ -6,16 +6,14 @@ Expected: the store survives.
 Control: the process is not killed.
 """
 
-import contextlib
 import mmap
 import os
 import signal
 import time
-from pathlib import Path
 
 from support.cluster import start_cluster
 from support.files import LIBC, PAGE_BYTES, read_file, write_file
-from support.processes import read_status_field, require_within, run_command, wait_until
+from support.processes import list_child_ids, require_within, run_command, wait_until
 from support.runner import IS_CONTROL, run_reproducer
 
 CLONE_NEWNS = 0x20000
@@ -30,14 +28,7 @@ def store_in_namespace(path, stored_path):
 
 
 def list_hook_ids(daemon_id):
-    process_ids = []
-    for path in Path("/proc").glob("[0-9]*/comm"):
-        with contextlib.suppress(OSError):
-            process_id = int(path.parent.name)
-            parent_id = read_status_field(process_id, "PPid")
-            if path.read_text() == "unmount-hook\n" and parent_id == daemon_id:
-                process_ids.append(process_id)
-    return process_ids
+    return list_child_ids(daemon_id, "unmount-hook")
 
 
 def kill_hook(cluster):

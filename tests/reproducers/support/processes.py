@@ -88,6 +88,19 @@ def read_status_field(pid, field_name):
         return next(int(line.split()[1]) for line in file if line.startswith(field_name))
 
 
+def list_child_ids(parent_id, name=None):
+    """Includes the children of all threads. `name` selects those with that `comm`."""
+    child_ids = []
+    for path in Path("/proc").glob("[0-9]*/comm"):
+        with contextlib.suppress(OSError, StopIteration):
+            process_id = int(path.parent.name)
+            if read_status_field(process_id, "PPid") == parent_id and (
+                name is None or path.read_text() == f"{name}\n"
+            ):
+                child_ids.append(process_id)
+    return child_ids
+
+
 def read_kernel_stack(thread_id):
     with contextlib.suppress(OSError), open(f"/proc/{thread_id}/stack") as stack_file:
         return " < ".join(line.split()[1].split("+")[0] for line in stack_file.readlines()[:7])
