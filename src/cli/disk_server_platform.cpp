@@ -11,6 +11,7 @@
 #include "config/stored_cluster_map.h"
 #include "model/cluster_map.h"
 #include "raft/raft_log.h"
+#include "raft/replicated_store.h"
 #include "storage/damage_registry.h"
 #include "storage/disk_budget.h"
 #include "storage/file.h"
@@ -101,7 +102,8 @@ Result<server::ServerPlatform::Storage> DiskServerPlatform::open_storage(
                                    *daemon_.disk_monitor] { return disk.check_space_shortage(); },
       .on_disk_full = [&disk = *daemon_.disk_monitor] { disk.wait_for_space(); },
       .on_damage = restart_process,
-      .is_log_complete = raft::is_log_complete};
+      .is_log_complete = raft::is_log_complete,
+      .is_store_filled = raft::is_store_filled};
   ASSIGN_OR_RETURN(std::unique_ptr<storage::StorageDirectory> directory,
                    storage::open_storage_directory(get_runtime(options.shard_id), storage_options));
   RETURN_IF_ERROR(config::store_replica_map(storage_options.path, options.cluster_map));

@@ -237,4 +237,11 @@ proto::WriteBatch ReplicatedStore::add_store_record(proto::WriteBatch batch,
   return batch;
 }
 
+bool is_store_filled(const storage::KeyValueReader& store) {
+  const Result<std::optional<std::string>> bytes = store.read_value(kStoreRecordKey);
+  proto::RaftStoreRecord record;
+  return !bytes || !record.ParseFromString(bytes->value_or("")) ||
+         record.applied_position().index() != 0;
+}
+
 }  // namespace epochfs::raft

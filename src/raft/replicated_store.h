@@ -97,4 +97,7 @@ class ReplicatedStore {
   StoreWriter writer_;
 };
 
+// False only if `store` is known to reflect no log entry.
+[[nodiscard]] bool is_store_filled(const storage::KeyValueReader& store);
+
 }  // namespace epochfs::raft

@@ -152,6 +152,7 @@ class LockedDirectory final : public StorageDirectory {
                : create_files());
     // The store comes first, so that an unknown version of it leaves the log alone.
     RETURN_IF_ERROR(open_or_replace_store());
+    RETURN_IF_ERROR(reopen_retired_store());
     RETURN_IF_ERROR(open_or_replace_log());
     if (has_target(retired_log_link_) || has_target(retired_store_link_)) {
       recheck_thread_ = start_periodic_thread(
@@ -163,7 +164,6 @@ class LockedDirectory final : public StorageDirectory {
  private:
   Result<void> open_or_replace_store() {
     const Path store_path = current_path_ / kStoreName;
-    RETURN_IF_ERROR(restore_retired_store(retired_store_link_, store_path));
     Result<void> result = open_store();
     Path unreadable_name = find_unreadable_file(store_path, result);
     // Nothing depends on its content.
@@ -179,6 +179,23 @@ class LockedDirectory final : public StorageDirectory {
         replace_files(store_path, result.error(), create_rocksdb_store, unreadable_name));
     RETURN_IF_ERROR(remove_durably(get_damage_path(store_path)));
     return open_store();
+  }
+
+  // Follows the opening of the present store, which it deletes.
+  Result<void> reopen_retired_store() {
+    if (store_ == nullptr || !has_target(retired_store_link_)) {
+      return {};
+    }
+    // Release 0.4.0 does not remove the link when it refills the store.
+    if (options_.is_store_filled && options_.is_store_filled(*store_)) {
+      abandon_retired_store();
+    }
+    if (!is_retired_store_readable(retired_store_link_)) {
+      return {};
+    }
+    store_.reset();
+    RETURN_IF_ERROR(restore_retired_store(retired_store_link_, current_path_ / kStoreName));
+    return open_or_replace_store();
   }
 
   Result<void> open_or_replace_log() {

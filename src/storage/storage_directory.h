@@ -40,6 +40,8 @@ struct StorageDirectoryOptions {
   std::function<void()> on_damage = [] {};
   // Replays a replica's log. Returns whether it lacks nothing that a retired log may hold.
   std::function<bool(AppendLog&)> is_log_complete;
+  // Returns whether a replica's store may have applied log entries that a retired store lacks.
+  std::function<bool(const KeyValueReader&)> is_store_filled;
 };
 
 // The files of one replica or edge, locked against other processes until destruction.
