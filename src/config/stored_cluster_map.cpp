@@ -38,14 +38,16 @@ std::string prepend_checksum(std::string_view body) {
   return fmt::format("{:016x}\n{}", XXH3_64bits(body.data(), body.size()), body);
 }
 
-Result<void> check_restore_plan(const proto::ClusterMap& map, const proto::RestorePlan& plan) {
+// `is_map_current` is false for a map that may lack added servers.
+Result<void> check_restore_plan(const proto::ClusterMap& map, bool is_map_current,
+                                const proto::RestorePlan& plan) {
   if (get_cluster_id(map) == plan.cluster_id() || replaces_cluster(map, plan.cluster_id())) {
     return make_error(std::errc::invalid_argument,
                       "the plan was already applied to this data, or is older than it. Each "
                       "restore needs a new plan");
   }
   for (const proto::RestorePlan::ServerAddress& server : plan.server_addresses()) {
-    if (std::cmp_greater_equal(server.server_id(), map.server_addresses_size())) {
+    if (is_map_current && std::cmp_greater_equal(server.server_id(), map.server_addresses_size())) {
       return make_error(std::errc::invalid_argument, "the backup has no server_id={}",
                         server.server_id());
     }
@@ -92,6 +94,19 @@ proto::ClusterMap remove_test_sites(proto::ClusterMap map, const proto::RestoreP
     map.clear_retiring_edge_addresses();
   }
   return map;
+}
+
+// Unlike load_newest_cluster_map, it accepts the cluster ids of an interrupted restore.
+Result<std::optional<proto::ClusterMap>> load_newest_replica_map(
+    const std::vector<std::filesystem::path>& replica_paths) {
+  std::optional<proto::ClusterMap> newest_map;
+  for (const std::filesystem::path& path : replica_paths) {
+    ASSIGN_OR_RETURN(auto map, load_stored_cluster_map(path));
+    if (map && (!newest_map || map->version() > newest_map->version())) {
+      newest_map = std::move(map);
+    }
+  }
+  return newest_map;
 }
 
 }  // namespace
@@ -220,14 +235,18 @@ bool is_restore_pending(const std::filesystem::path& data_directory,
 Result<void> restore_cluster_maps(const std::filesystem::path& data_directory,
                                   const proto::ClusterMap& file_map,
                                   const proto::RestorePlan& plan) {
-  ASSIGN_OR_RETURN(const auto stored_map, load_stored_cluster_map(data_directory));
+  ASSIGN_OR_RETURN(auto directories, list_replica_paths(data_directory));
+  ASSIGN_OR_RETURN(auto stored_map, load_stored_cluster_map(data_directory));
+  const bool has_server_map = stored_map.has_value();
+  if (!has_server_map) {
+    ASSIGN_OR_RETURN(stored_map, load_newest_replica_map(directories));
+  }
   const proto::ClusterMap server_map = stored_map.value_or(file_map);
   if (!have_same_bootstrap(server_map, file_map)) {
     return make_error(std::errc::invalid_argument,
                       "the backup differs from the cluster file in the number of servers, "
                       "shard_count or replica_count");
   }
-  // The map of the server is written last.
   if (get_cluster_id(server_map) == plan.cluster_id() && is_restore_pending(data_directory, plan)) {
     if (!std::ranges::equal(apply_cluster_file(server_map, file_map).server_addresses(),
                             server_map.server_addresses())) {
@@ -235,13 +254,16 @@ Result<void> restore_cluster_maps(const std::filesystem::path& data_directory,
                         "the plan was already applied to this data, with a cluster file that has "
                         "other addresses");
     }
-    return {};
+    // The map of the server is written last.
+    if (has_server_map) {
+      return {};
+    }
+  } else {
+    RETURN_IF_ERROR(check_restore_plan(server_map, has_server_map, plan));
+    if (stored_map && plan.replaced_cluster_ids().empty()) {
+      RETURN_IF_ERROR(check_test_addresses(*stored_map, file_map));
+    }
   }
-  RETURN_IF_ERROR(check_restore_plan(server_map, plan));
-  if (stored_map && plan.replaced_cluster_ids().empty()) {
-    RETURN_IF_ERROR(check_test_addresses(*stored_map, file_map));
-  }
-  ASSIGN_OR_RETURN(auto directories, list_replica_paths(data_directory));
   directories.push_back(data_directory);
   RETURN_IF_ERROR(begin_restore(data_directory, plan));
   for (const std::filesystem::path& directory : directories) {
