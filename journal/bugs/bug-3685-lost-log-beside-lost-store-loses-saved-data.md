@@ -16,7 +16,7 @@ won the vote of the outdated member, and overwrote the intact log.
 
 ## Fix
 
-A member without a store reports its log in two further fields, which only a member that has lost entries uses. That member requires their position, so the intact log
+A member without a store reports its log in two further fields, which a member that has lost entries uses, and since bug 3885 every member. It requires their position, so the intact log
 wins the election and is passed on. If that log begins after the end of all usable ones, the member does not take part, and its retired log can still move back.
 
 Counting a member without a store as one that has lost entries was rejected: the shard would wait for an operator where the log suffices.

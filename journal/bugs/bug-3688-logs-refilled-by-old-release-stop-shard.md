@@ -21,9 +21,12 @@ This hides no loss. In both releases only `RaftLog::mark_entries_lost` sets the 
 A hard state with both has therefore passed `check_log` since its last recorded loss, which is where this release clears the flag. New damage (bugs 3340, 3680 and 3685)
 calls `mark_entries_lost` before the first status message, whatever the stored flags are.
 
-The replies of 0.4.0 are not corrected. A server that still runs it counts its own flag and withholds its vote, so that would only remove the error message from its peers.
+The replies of 0.4.0 are corrected in the same way (bug 3884). But a server that still runs it counts its own flag and withholds its vote.
 If the majority needs such a server, the shard starts once that server is upgraded. A stale flag also counts again if the log becomes incomplete, as on an old disk,
-before this release has verified it once. That can only cause a refusal. Both statements come from reading the code.
+before this release has verified it once. Both statements come from reading the code.
+
+Neither needs a fix. The first is a decision of 0.4.0's own process, and counting a withheld vote would be unsafe. In the second, the flag is true again, because that log has lost
+entries. `find_data_loss` refuses only if that holds for a majority, or if no running store continues the log, and both exceed the fault limits.
 
 ## Tests
 

@@ -93,9 +93,7 @@ void Recovery::answer_request(ServerId peer_id, const proto::RaftStatusRequest& 
   const RaftLog& log = context_.get_log();
   proto::RaftStatusReply& reply = *context_.add_message(peer_id).mutable_status_reply();
   reply.set_round_id(request.round_id());
-  // Only a member that has lost entries may wait for the log of a follower without a store. For the
-  // others it counts as a lost disk, or lacks a committed entry, whose holders report a higher
-  // position.
+  // The log of a follower without a store has fields of its own, which earlier releases ignore.
   if (context_.has_usable_store() || leadership != nullptr) {
     *reply.mutable_last_position() = encode_log_position(log.get_last_position());
   }
@@ -143,7 +141,7 @@ void Recovery::receive_reply(ServerId peer_id, uint64_t term, const proto::RaftS
       .is_verified = reply.is_verified(),
       .is_complete = reply.is_complete() && !is_peer_old,
       .has_group_existed = reply.has_group_existed(),
-      .has_lost_entries = reply.has_lost_entries()};
+      .has_lost_entries = reply.has_lost_entries() && !reply.is_complete()};
   evaluate_replies();
 }
 
@@ -195,13 +193,13 @@ void Recovery::evaluate_replies() {
       usable_index = std::max(usable_index, status.last_position.index);
     }
     // The log of a peer without a store may have the only other copy of the entries that this
-    // member has lost.
-    if (has_lost_entries() && status.storeless_last_position > storeless_position) {
+    // member has lost. A log with a zeroed end shows no such loss.
+    if (status.storeless_last_position > storeless_position) {
       storeless_position = status.storeless_last_position;
       storeless_base_index = status.storeless_base_index;
     }
   }
-  const bool has_gap = storeless_base_index > usable_index;
+  const bool has_gap = has_lost_entries() && storeless_base_index > usable_index;
   const bool has_data = position.index != 0 ||
                         (context_.has_usable_store() && context_.get_log().get_last_index() != 0);
   if (const char* reason =
@@ -245,14 +243,20 @@ const char* Recovery::find_data_loss(bool has_data, bool has_gap) const {
   if (has_gap) {
     return "this replica has lost log entries to damage that no usable store has";
   }
-  const bool has_majority_lost_entries =
+  const bool may_retired_log_have_entries =
+      has_lost_entries() || std::ranges::any_of(replies_, [this](const auto& reply) {
+        return reply.second.has_lost_entries && is_present(context_.get_membership(), reply.first);
+      });
+  // A present voter that has not replied is lost.
+  const bool is_majority_incomplete =
       has_present_majority(context_.get_membership(), [this](ServerId voter_id) {
         return voter_id == context_.get_server_id()
-                   ? has_lost_entries()
-                   : has_replied_with(voter_id, &PeerStatus::has_lost_entries);
+                   ? !context_.get_log().get_hard_state().is_complete()
+                   : !has_replied_with(voter_id, &PeerStatus::is_complete);
       });
-  return has_majority_lost_entries ? "a majority of its replicas has lost log entries to damage"
-                                   : nullptr;
+  return may_retired_log_have_entries && is_majority_incomplete
+             ? "a majority of its replicas has lost log entries, at least one of them to damage"
+             : nullptr;
 }
 
 void Recovery::adopt_evidence(uint64_t term, LogPosition position) {

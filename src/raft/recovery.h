@@ -29,9 +29,9 @@ namespace epochfs::raft {
 // memberships, and the rules must hold for the newest committed one and for every later one that a
 // log holds. A new learner starts like any empty member, because it may have been a voter before.
 //
-// Rule 1 does not apply if it would restart a group without its data, or if a majority has lost
-// entries that its retired logs may still hold. The member then waits for the operator. A member
-// that has lost entries also requires the position of each peer without a store.
+// Rule 1 does not apply if it would restart a group without its data, or if a majority is
+// incomplete or lost while a retired log may still hold its entries. The member then waits for that
+// log or for the operator.
 //
 // No committed entry is lost while the members with an empty, old or lost disk are a minority.
 class Recovery {

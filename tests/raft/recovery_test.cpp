@@ -386,6 +386,74 @@ TEST(RaftRecovery, MajorityThatLostItsLogsWaitsUntilTheRetiredFilesAreRemoved) {
   EXPECT_EQ(group.get_batch_number(0), 4);
 }
 
+// Member 2 lacks the last two batches, and all members have crashed.
+class RaftRecoveryWithAnOutdatedMember : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(group.commit_batches(50, 1000));
+    ASSERT_TRUE(group.wait_for_convergence());
+    group.crash_member(2);
+    group.get_store(1).flush_batches();
+    earlier_disk = group.copy_disk(1);
+    ASSERT_TRUE(group.commit_batches(2));
+    group.crash_all_members();
+    intact_disk = group.copy_disk(0);
+  }
+
+  void start_members(const ReplicaDisk& first_disk, const std::optional<ReplicaDisk>& second_disk) {
+    group.replace_disk(0, first_disk);
+    group.start_member(0);
+    group.start_member(2);
+    if (second_disk) {
+      group.replace_disk(1, *second_disk);
+      group.start_member(1);
+    }
+  }
+
+  void expect_all_batches() {
+    ASSERT_TRUE(group.wait_for_convergence());
+    EXPECT_EQ(group.get_batch_number(2), 52);
+  }
+
+  void move_retired_log_back() {
+    group.crash_member(0);
+    group.replace_disk(0, intact_disk);
+    group.start_member(0);
+  }
+
+  ReplicaGroup group{
+      {.seed = GetParam(), .replica = make_small_replica_options(), .absence_delay = 5min}};
+  ReplicaDisk earlier_disk;
+  ReplicaDisk intact_disk;
+};
+
+INSTANTIATE_TEST_SUITE_P(, RaftRecoveryWithAnOutdatedMember, testing::Range<uint64_t>(0, 5));
+
+TEST_P(RaftRecoveryWithAnOutdatedMember, RetiredLogBesideAnEmptyDiskIsAwaited) {
+  start_members({.store = intact_disk.store, .has_retired_files = true}, ReplicaDisk());
+  ASSERT_FALSE(group.wait_for_leader());
+  move_retired_log_back();
+  expect_all_batches();
+}
+
+TEST_P(RaftRecoveryWithAnOutdatedMember, RetiredLogBesideALostMemberIsAwaited) {
+  start_members({.store = intact_disk.store, .has_retired_files = true}, std::nullopt);
+  ASSERT_FALSE(group.declare_members_lost({1}));
+  move_retired_log_back();
+  ASSERT_TRUE(group.declare_members_lost({1}));
+  expect_all_batches();
+}
+
+TEST_P(RaftRecoveryWithAnOutdatedMember, LogWithoutAStoreBesideAnEmptyDiskIsPassedOn) {
+  start_members({.log = intact_disk.log, .has_retired_files = true}, ReplicaDisk());
+  expect_all_batches();
+}
+
+TEST_P(RaftRecoveryWithAnOutdatedMember, LogWithoutAStoreBesideATruncatedLogIsPassedOn) {
+  start_members({.log = intact_disk.log, .has_retired_files = true}, earlier_disk);
+  expect_all_batches();
+}
+
 // Member 2 is far behind. Member 0 loses its log, and member 1 its store.
 class RaftRecoveryWithoutALogAndAStore : public testing::Test {
  protected:
