@@ -1,6 +1,6 @@
 # Bug 3200: a store that 0.4.0 has repaired wrongly stays wrong
 
-Status: fixed for the repaired store itself. Its copies are the open bug 3683.
+Status: fixed for the repaired store itself. Its copies are bug 3683.
 
 Found by a reviewer (a model), as a consequence of bugs 3001 and 3002.
 

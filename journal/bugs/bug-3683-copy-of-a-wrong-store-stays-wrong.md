@@ -1,8 +1,8 @@
 # Bug 3683: a copy of a store that 0.4.0 has repaired wrongly stays wrong
 
-Status: open. It is the remainder of [bug 3200](bug-3200-old-repair-stays-wrong-after-upgrade.md).
+Status: fixed for a shard that still has the repaired store and a reference. The rest is [bug 3880](bug-3880-wrong-copy-without-evidence.md).
 
-Found by the developer (a model) of that fix.
+Found by the developer (a model) of the fix of [bug 3200](bug-3200-old-repair-stays-wrong-after-upgrade.md).
 
 ## Symptom
 
@@ -10,19 +10,22 @@ After an upgrade from 0.4.0, saved files give `ESTALE` or have an old mode while
 
 ## Cause
 
-- A copy of a wrong store has no mark, so no server replaces it. Nor does a leader that is a copy replace a repaired store.
-- An error that a wrong leader has written to all replicas cannot be detected: the replicas agree, and the log is compacted.
-- Release 0.3.0 copies into the existing database, so its copy of a wrong store of 0.4.0 counts as never copied.
+A copy of a wrong store had no mark, so no server replaced it. Nor did a leader that is a copy replace a repaired store.
 
-## Attempts
+## Fix
 
-None. A reference could replace every copy in a shard that has a repaired store. But a replaced store is a copy again, so that needs a durable mark of the finished ones.
+Once all members are upgraded and healthy, a leader that sees a repaired store and a reference has each store of unknown origin write the file `SUSPECT`. The repaired
+store is the only evidence, so it is replaced after those marks are durable. The marked stores follow, and move to `damaged/`.
+
+While a marked store exists, the member with the lowest `get_risk_level` leads, in place of the preferred one. A marked store serves only if no safer one can, and
+overwrites no safer one. It still precedes the repaired store, because it may be right.
+
+Only a repaired store causes marks, so the replacements end without a mark of the finished copies.
 
 ## Tests
 
-`RaftDamage.CopyOfAStoreWithAnOldRepairIsReplaced` is an expected failure for the first cause.
-`tests/reproducers/core/old_repair_stays_wrong_after_upgrade.py --copied` follows the operator's step.
+The three tests `RaftDamageWithWrongCopy.*` try all six positions of the stores. `tests/reproducers/core/old_repair_stays_wrong_after_upgrade.py --unattended` fails without the fix.
 
 ## Cost
 
-None.
+Each copied store of such a shard is copied again, also if it is right. With two repaired stores, the first is copied twice. Other shards are unaffected. The time was not measured.

@@ -22,6 +22,7 @@ Json describe_stores(const proto::ShardReport& report) {
                             {"damaged_interval_count", store.damaged_interval_count()},
                             {"needs_replacement", store.needs_replacement()},
                             {"has_old_repair", store.origin() == proto::STORE_ORIGIN_OLD_REPAIR},
+                            {"is_suspect_copy", store.origin() == proto::STORE_ORIGIN_SUSPECT_COPY},
                             {"is_scrubbing", store.is_scrubbing()},
                             {"scrubbed_bytes", store.scrubbed_bytes()},
                             {"scrub_finish_time", store.scrub_finish_time_ns() / 1'000'000'000}});
@@ -36,14 +37,16 @@ std::string format_stores(const Json& shards) {
     for (const Json& store : shard["stores"]) {
       const std::time_t finish_time = store["scrub_finish_time"];
       oldest_finish_time = std::min(finish_time, oldest_finish_time.value_or(finish_time));
-      if (store["is_scrubbing"] || store["has_old_repair"] ||
+      if (store["is_scrubbing"] || store["has_old_repair"] || store["is_suspect_copy"] ||
           store["damaged_interval_count"] != 0) {
         rows += fmt::format(
-            "{:<7}{:<8}{:<12}{}{}{}\n", shard["id"].dump(), store["server"].dump(),
+            "{:<7}{:<8}{:<12}{}{}{}{}\n", shard["id"].dump(), store["server"].dump(),
             store["is_scrubbing"] ? config::format_size_bytes(store["scrubbed_bytes"]) : "-",
             store["damaged_interval_count"].dump(),
             store["needs_replacement"] ? "; waits for a replacement" : "",
-            store["has_old_repair"] ? "; repaired by release 0.4.0, see damage.md" : "");
+            store["has_old_repair"] ? "; repaired by release 0.4.0, see damage.md" : "",
+            store["is_suspect_copy"] ? "; may be a copy of a repair by release 0.4.0, see damage.md"
+                                     : "");
       }
     }
   }

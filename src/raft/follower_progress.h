@@ -50,6 +50,9 @@ class FollowerProgress {
   [[nodiscard]] const std::optional<proto::StoreHealth>& get_store_health() const {
     return store_health_;
   }
+  [[nodiscard]] proto::StoreOrigin get_store_origin() const {
+    return store_health_ ? store_health_->origin() : proto::STORE_ORIGIN_UNKNOWN;
+  }
 
   // Remembers the durable index. It is confirmed once the same process has answered `round`.
   void begin_confirmation(uint64_t round) {

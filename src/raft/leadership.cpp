@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "storage/damage_registry.h"
 
 namespace epochfs::raft {
 namespace {
@@ -197,6 +198,21 @@ std::vector<ServerId> Leadership::list_caught_up_member_ids(uint64_t index) cons
   return member_ids;
 }
 
+bool Leadership::has_suspect_copy() const {
+  return context_.get_store_origin() == proto::STORE_ORIGIN_SUSPECT_COPY ||
+         std::ranges::any_of(followers_, [](const auto& element) {
+           return element.second.is_responsive() &&
+                  element.second.get_store_origin() == proto::STORE_ORIGIN_SUSPECT_COPY;
+         });
+}
+
+bool Leadership::has_safer_store(ServerId follower_id) const {
+  return contains_server(context_.get_membership().target_ids(), follower_id) &&
+         storage::get_risk_level(followers_.at(follower_id).get_store_origin()) <
+             storage::get_risk_level(context_.get_store_origin());
+}
+
+// Only a leading reference replaces a suspect copy, so the safest store leads while one exists.
 std::optional<ServerId> Leadership::find_successor() const {
   const proto::ShardMembership& membership = context_.get_membership();
   const bool is_surplus = !contains_server(membership.target_ids(), context_.get_server_id()) &&
@@ -204,15 +220,22 @@ std::optional<ServerId> Leadership::find_successor() const {
   // A new leader serves only once it has applied the whole log. While all stores lag, only a
   // shutdown justifies that wait.
   const Progress& progress = recent_progress_.front();
+  const bool prefers_safe_store = has_suspect_copy();
   std::optional<ServerId> damaged_id;
   std::optional<ServerId> old_repair_id;
   for (const ServerId member_id : list_caught_up_member_ids(
            context_.is_shutting_down() ? progress.applied_index : progress.commit_index)) {
     const auto follower = followers_.find(member_id);
-    const bool is_suitable = member_id == membership.target_ids(0) || context_.is_stopping() ||
+    if (follower == followers_.end()) {
+      continue;
+    }
+    const bool is_preferred =
+        prefers_safe_store && follower->second.get_store_origin() != context_.get_store_origin()
+            ? has_safer_store(member_id)
+            : member_id == membership.target_ids(0);
+    const bool is_suitable = is_preferred || context_.is_stopping() ||
                              (is_surplus && contains_server(membership.target_ids(), member_id));
-    if (!is_suitable || follower == followers_.end() ||
-        !context_.counts_in_quorum(membership, member_id) ||
+    if (!is_suitable || !context_.counts_in_quorum(membership, member_id) ||
         follower->second.get_silent_tick_count() >= kMaxSuccessorSilentTicks) {
       continue;
     }
@@ -237,7 +260,9 @@ bool Leadership::has_possible_successor() const {
     const auto& [follower_id, follower] = element;
     return context_.counts_in_quorum(context_.get_membership(), follower_id) &&
            follower.is_responsive() && !follower.is_stopping() &&
-           !follower.get_minimum_snapshot_index();
+           !follower.get_minimum_snapshot_index() &&
+           (context_.get_store_origin() != proto::STORE_ORIGIN_SUSPECT_COPY ||
+            has_safer_store(follower_id));
   });
 }
 

@@ -39,7 +39,8 @@ class Leadership {
   [[nodiscard]] bool is_transferring() const {
     return transfer_.get_active_successor_id().has_value();
   }
-  // Whether an unimpaired voter answers, and can catch up from the log.
+  // Whether an unimpaired voter answers, and can catch up from the log. The successor of a suspect
+  // copy also needs a safer store.
   [[nodiscard]] bool has_possible_successor() const;
   [[nodiscard]] bool has_committed_in_term() const;
   [[nodiscard]] bool has_responsive_quorum() const;
@@ -67,6 +68,9 @@ class Leadership {
   [[nodiscard]] std::vector<ServerId> list_silent_follower_ids() const;
   // The members that answer, are verified, and have synced and applied the entry at `index`.
   [[nodiscard]] std::vector<ServerId> list_caught_up_member_ids(uint64_t index) const;
+  [[nodiscard]] bool has_suspect_copy() const;
+  // Whether the follower stays in the group, and has a lower risk level than this member's store.
+  [[nodiscard]] bool has_safer_store(ServerId follower_id) const;
   [[nodiscard]] std::optional<ServerId> find_successor() const;
   // Whether `next` removes a voter that may supply the damaged keys of a remaining one.
   [[nodiscard]] bool removes_repair_source(const proto::ShardMembership& next) const;

@@ -27,8 +27,10 @@ void LeadershipTransfer::advance_tick(std::optional<ServerId> successor_id) {
   }
   stable_tick_count_ = is_changed ? 0 : stable_tick_count_ + 1;
   measure_write_rate();
-  is_request_due_ = successor_id && (context_.is_stopping() ||
-                                     (stable_tick_count_ >= delay_ticks_ && !is_postponed()));
+  const bool is_urgent =
+      context_.is_stopping() || context_.get_store_origin() == proto::STORE_ORIGIN_SUSPECT_COPY;
+  is_request_due_ =
+      successor_id && (is_urgent || (stable_tick_count_ >= delay_ticks_ && !is_postponed()));
   elapsed_ticks_ += is_request_due_ ? 1 : 0;
 }
 

@@ -105,6 +105,9 @@ class RaftContext {
            !has_usable_store();
   }
 
+  void set_store_origin(proto::StoreOrigin origin) { store_origin_ = origin; }
+  [[nodiscard]] proto::StoreOrigin get_store_origin() const { return store_origin_; }
+
   // Whether the store has damaged keys that a peer may supply, or is a copy that may have some.
   void set_awaits_repair(bool awaits_repair) { awaits_repair_ = awaits_repair; }
   [[nodiscard]] bool awaits_repair() const { return awaits_repair_; }
@@ -155,6 +158,7 @@ class RaftContext {
   const uint64_t process_id_;
   uint64_t commit_index_ = 0;
   std::optional<LogPosition> applied_position_;
+  proto::StoreOrigin store_origin_ = proto::STORE_ORIGIN_UNKNOWN;
   bool is_halted_ = false;
   bool is_stopping_ = false;
   bool is_store_stalled_ = false;

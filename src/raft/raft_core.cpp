@@ -176,7 +176,8 @@ bool RaftCore::dispatch_message(proto::RaftMessage& message) {
     return follow_leader(sender_id) != nullptr;
   }
   return (message.has_snapshot_reply() && leadership_) || message.has_repair_request() ||
-         message.has_repair_reply() || message.has_replacement_permit();
+         message.has_repair_reply() || message.has_replacement_permit() ||
+         message.has_suspect_copy_notice();
 }
 
 void RaftCore::receive_status_reply(const proto::RaftMessage& message) {

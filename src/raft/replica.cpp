@@ -328,12 +328,12 @@ class RaftReplica final : public Replica {
     schedule_processing();
   }
 
-  // A store with an old repair may lack records. Its member leads only to pass its log on, unless
+  // An old repair or its copy may lack records. Its member leads only to pass its log on, unless
   // no other member can take over.
   [[nodiscard]] bool may_begin_serving(const Leadership& leadership) {
     const storage::DamageRegistry& damage = store_.get_damage();
-    return !damage.lacks_required_key() && (damage.get_origin() != proto::STORE_ORIGIN_OLD_REPAIR ||
-                                            !leadership.has_possible_successor());
+    return !damage.lacks_required_key() &&
+           (!storage::needs_reference(damage.get_origin()) || !leadership.has_possible_successor());
   }
 
   void report_progress() {

@@ -24,8 +24,9 @@ bool may_have_better_store(const FollowerProgress& follower,
   if (damage.has_damage()) {
     return follower.has_own_store() || !health;
   }
-  return damage.get_origin() == proto::STORE_ORIGIN_OLD_REPAIR && follower.has_own_store() &&
-         (!health || health->origin() != proto::STORE_ORIGIN_OLD_REPAIR);
+  return storage::needs_reference(damage.get_origin()) && follower.has_own_store() &&
+         storage::get_risk_level(follower.get_store_origin()) <
+             storage::get_risk_level(damage.get_origin());
 }
 
 }  // namespace

@@ -32,6 +32,22 @@ bool is_group_stable(const Leadership& leadership) {
          });
 }
 
+bool has_follower_with_origin(const Leadership& leadership, proto::StoreOrigin origin) {
+  return std::ranges::any_of(leadership.get_followers(), [&](const auto& element) {
+    return element.second.get_store_origin() == origin;
+  });
+}
+
+// Returns the origin of the stores that a leading reference replaces next.
+std::optional<proto::StoreOrigin> find_replaceable_origin(const Leadership& leadership) {
+  if (!has_follower_with_origin(leadership, proto::STORE_ORIGIN_OLD_REPAIR)) {
+    return proto::STORE_ORIGIN_SUSPECT_COPY;
+  }
+  return has_follower_with_origin(leadership, proto::STORE_ORIGIN_UNKNOWN)
+             ? std::nullopt
+             : std::optional(proto::STORE_ORIGIN_OLD_REPAIR);
+}
+
 // Whether the shard would stop committing during a copy to the follower, only because another one
 // is down. A member without a store acknowledges no entry.
 bool is_needed_for_quorum(const RaftContext& context, const Leadership& leadership,
@@ -75,6 +91,7 @@ void StoreMaintenance::advance_tick() {
           "store that this replica's log continues. Keep all data directories, and see damage.md",
           context_.get_options().shard_id, context_.get_server_id());
     }
+    mark_suspect_copies(*leadership);
     permit_replacement(*leadership);
     check_own_replacement(*leadership);
     return;
@@ -91,10 +108,13 @@ void StoreMaintenance::continue_work() {
   report_new_damage();
 }
 
-// Until the next periodic report, the leader would count this member as healthy.
+// Until the next periodic report, the leader would count this member as healthy, or its store as
+// safe.
 void StoreMaintenance::report_new_damage() {
   const std::optional<ServerId> leader_id = core_.get_leader_id();
-  if (!leader_id || leader_id == context_.get_server_id() || !store_.get_damage().has_damage()) {
+  const bool is_urgent = store_.get_damage().has_damage() ||
+                         context_.get_store_origin() == proto::STORE_ORIGIN_SUSPECT_COPY;
+  if (!leader_id || leader_id == context_.get_server_id() || !is_urgent) {
     damage_report_term_ = 0;
   } else if (std::exchange(damage_report_term_, context_.get_term()) != context_.get_term()) {
     *context_.add_message(*leader_id).mutable_store_health() = get_health();
@@ -108,19 +128,52 @@ void StoreMaintenance::receive_message(const proto::RaftMessage& message) {
     repairer_.receive_reply(message.repair_reply());
   } else if (message.has_replacement_permit() && core_.get_leader_id() == message.sender_id()) {
     receive_permit(message.sender_id(), message.replacement_permit());
+  } else if (message.has_suspect_copy_notice() && core_.get_leader_id() == message.sender_id()) {
+    mark_own_store();
   }
+}
+
+// Without a reference, the mark would change nothing.
+void StoreMaintenance::mark_suspect_copies(const Leadership& leadership) {
+  const auto has_member_with_origin = [&](proto::StoreOrigin origin) {
+    return context_.get_store_origin() == origin || has_follower_with_origin(leadership, origin);
+  };
+  if (!has_member_with_origin(proto::STORE_ORIGIN_OLD_REPAIR) ||
+      !has_member_with_origin(proto::STORE_ORIGIN_LOG) || !is_group_stable(leadership)) {
+    return;
+  }
+  mark_own_store();
+  for (const auto& [follower_id, follower] : leadership.get_followers()) {
+    if (follower.get_store_origin() == proto::STORE_ORIGIN_UNKNOWN) {
+      context_.add_message(follower_id).mutable_suspect_copy_notice();
+    }
+  }
+}
+
+void StoreMaintenance::mark_own_store() {
+  storage::DamageRegistry& damage = store_.get_damage();
+  if (!context_.has_usable_store() || damage.get_origin() != proto::STORE_ORIGIN_UNKNOWN ||
+      std::exchange(is_marking_store_, true)) {
+    return;
+  }
+  spdlog::warn(
+      "shard_id={} server_id={}: the store may be a copy of one that release 0.4.0 has repaired",
+      context_.get_options().shard_id, context_.get_server_id());
+  store_.read_in_background([&damage] { damage.mark_as_suspect_copy(); },
+                            [this] { is_marking_store_ = false; });
 }
 
 void StoreMaintenance::receive_permit(ServerId leader_id,
                                       const proto::RaftReplacementPermit& permit) {
   const storage::DamageRegistry& damage = store_.get_damage();
   const bool replaces_old_repair =
-      permit.replaces_old_repair() && damage.get_origin() == proto::STORE_ORIGIN_OLD_REPAIR;
+      permit.replaces_old_repair() && storage::needs_reference(damage.get_origin());
   if (context_.has_usable_store() && (damage.needs_replacement() || replaces_old_repair)) {
     PROBE("raft.store_replaced");
     spdlog::warn("shard_id={} server_id={}: replacing the {} with that of server_id={}",
                  context_.get_options().shard_id, context_.get_server_id(),
-                 replaces_old_repair ? "store that release 0.4.0 has repaired" : "damaged store",
+                 replaces_old_repair ? "store that a repair by release 0.4.0 may have changed"
+                                     : "damaged store",
                  leader_id);
     store_.begin_snapshot();
   }
@@ -132,7 +185,7 @@ void StoreMaintenance::check_retired_files() {
   storage::DamageRegistry& damage = store_.get_damage();
   has_permit_ = has_permit_ && !context_.has_usable_store();
   const bool is_complete = context_.has_usable_store() && !damage.has_damage() &&
-                           damage.get_origin() != proto::STORE_ORIGIN_OLD_REPAIR &&
+                           !storage::needs_reference(damage.get_origin()) &&
                            context_.get_log().get_hard_state().is_complete() &&
                            context_.get_term() != 0 &&
                            context_.get_applied_position().term == context_.get_term();
@@ -159,6 +212,7 @@ proto::StoreHealth StoreMaintenance::get_health() const {
 void StoreMaintenance::report_impairment() {
   const storage::DamageRegistry& damage = store_.get_damage();
   const std::vector<storage::KeyInterval> intervals = damage.get_intervals()->list_intervals();
+  context_.set_store_origin(damage.get_origin());
   context_.set_awaits_repair(
       !context_.has_usable_store() ||
       std::ranges::any_of(intervals, [&](const storage::KeyInterval& interval) {
@@ -177,14 +231,15 @@ void StoreMaintenance::report_impairment() {
 void StoreMaintenance::permit_replacement(const Leadership& leadership) {
   std::set<ServerId> follower_ids;
   bool is_copying = false;
-  const bool replaces_old_repair =
-      store_.get_damage().get_origin() == proto::STORE_ORIGIN_LOG && is_group_stable(leadership);
+  const std::optional<proto::StoreOrigin> replaced_origin =
+      store_.get_damage().get_origin() == proto::STORE_ORIGIN_LOG && is_group_stable(leadership)
+          ? find_replaceable_origin(leadership)
+          : std::nullopt;
   for (const auto& [follower_id, follower] : leadership.get_followers()) {
     is_copying = is_copying || follower.get_minimum_snapshot_index().has_value();
     const proto::StoreHealth health = follower.get_store_health().value_or(proto::StoreHealth());
-    if (follower.is_responsive() &&
-        (health.needs_replacement() || health.awaits_verification() ||
-         (replaces_old_repair && health.origin() == proto::STORE_ORIGIN_OLD_REPAIR))) {
+    if (follower.is_responsive() && (health.needs_replacement() || health.awaits_verification() ||
+                                     health.origin() == replaced_origin)) {
       follower_ids.insert(follower_id);
     }
   }
@@ -208,7 +263,7 @@ void StoreMaintenance::permit_replacement(const Leadership& leadership) {
          !std::exchange(is_copying, true))) {
       context_.add_message(follower_id)
           .mutable_replacement_permit()
-          ->set_replaces_old_repair(replaces_old_repair);
+          ->set_replaces_old_repair(replaced_origin.has_value());
     }
   }
 }

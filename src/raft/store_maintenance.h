@@ -17,7 +17,9 @@ namespace epochfs::raft {
 // A store whose damage no repair can remove is replaced by a snapshot. The follower keeps it until
 // the leader permits that. The leader does so for one follower at a time, and only after a scrub of
 // its own store that began after the follower's report and left no damage. A store that release
-// 0.4.0 has repaired is replaced in the same way, but only from one with STORE_ORIGIN_LOG.
+// 0.4.0 has repaired is replaced in the same way, but only from one with STORE_ORIGIN_LOG. It is
+// the only evidence that the group's copied stores may be wrong, so they first get a durable mark,
+// and are replaced after it.
 class StoreMaintenance {
  public:
   // `on_ready` must schedule a call of continue_work.
@@ -34,6 +36,8 @@ class StoreMaintenance {
   void report_impairment();
   void report_new_damage();
   void receive_permit(ServerId leader_id, const proto::RaftReplacementPermit& permit);
+  void mark_suspect_copies(const Leadership& leadership);
+  void mark_own_store();
   void check_retired_files();
   void permit_replacement(const Leadership& leadership);
   void check_own_replacement(const Leadership& leadership);
@@ -49,6 +53,7 @@ class StoreMaintenance {
   uint64_t wide_interval_tick_count_ = 0;  // With a damaged interval of more than one key.
   uint64_t unaided_tick_count_ = 0;  // For which no follower could replace the leader's store.
   bool has_permit_ = false;          // For the store that is now being replaced.
+  bool is_marking_store_ = false;
   // The followers that already needed a permit when the latest urgent pass began.
   std::set<ServerId> verified_follower_ids_;
 };

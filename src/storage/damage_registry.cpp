@@ -10,6 +10,19 @@
 
 namespace epochfs::storage {
 
+int get_risk_level(proto::StoreOrigin origin) {
+  switch (origin) {
+    case proto::STORE_ORIGIN_LOG:
+      return 0;
+    case proto::STORE_ORIGIN_SUSPECT_COPY:
+      return 2;
+    case proto::STORE_ORIGIN_OLD_REPAIR:
+      return 3;
+    default:
+      return 1;
+  }
+}
+
 void KeyIntervalSet::add_interval(KeyInterval interval) {
   const std::scoped_lock lock(mutex_);
   for (auto other = begins_by_end_.upper_bound(interval.begin);

@@ -17,6 +17,13 @@
 
 namespace epochfs::storage {
 
+// A store with a higher value is more likely to lack records that release 0.4.0 has dropped.
+[[nodiscard]] int get_risk_level(proto::StoreOrigin origin);
+// Whether a store with STORE_ORIGIN_LOG must replace one with `origin`.
+[[nodiscard]] inline bool needs_reference(proto::StoreOrigin origin) {
+  return get_risk_level(origin) > get_risk_level(proto::STORE_ORIGIN_UNKNOWN);
+}
+
 // A set of keys, as disjoint intervals. Thread-safe.
 class KeyIntervalSet {
  public:
@@ -48,6 +55,7 @@ class DamageRegistry {
     // Restarts the process. The process terminates if it returns.
     std::function<void()> restart_process = [] {};
     std::function<void()> mark_as_copy = [] {};
+    std::function<void()> mark_as_suspect_copy = [] {};
   };
 
   // `record` is the one that the previous process has stored.
@@ -106,6 +114,11 @@ class DamageRegistry {
   void forget_origin() {
     callbacks_.mark_as_copy();
     origin_ = proto::STORE_ORIGIN_UNKNOWN;
+  }
+  // Lasts until the store is erased.
+  void mark_as_suspect_copy() {
+    callbacks_.mark_as_suspect_copy();
+    origin_ = proto::STORE_ORIGIN_SUSPECT_COPY;
   }
   // Neither of these two is durable. clear_damage makes the origin unknown.
   void set_origin(proto::StoreOrigin origin) { origin_ = origin; }

@@ -62,13 +62,17 @@ class RocksDbStore final : public DiskStore {
   RocksDbStore(Path directory, RocksDbStoreOptions options, const proto::DamageRecord& damage)
       : directory_(std::move(directory)),
         options_(std::move(options)),
-        damage_(damage,
-                {.store_record = std::bind_front(&RocksDbStore::store_damage, this),
-                 .restart_process = options_.on_damage,
-                 .mark_as_copy =
-                     [this] {
-                       retry_on_full_disk([this] { return mark_store_as_copy(directory_); });
-                     }}),
+        damage_(
+            damage,
+            {.store_record = std::bind_front(&RocksDbStore::store_damage, this),
+             .restart_process = options_.on_damage,
+             .mark_as_copy =
+                 [this] { retry_on_full_disk([this] { return mark_store_as_copy(directory_); }); },
+             .mark_as_suspect_copy =
+                 [this] {
+                   const std::shared_lock lock(replacement_mutex_);
+                   retry_on_full_disk([this] { return mark_store_as_suspect_copy(directory_); });
+                 }}),
         file_system_(std::make_shared<MaskingFileSystem>(
             options_.on_disk_full ? make_retrying_file_system(options_.on_disk_full)
                                   : rocksdb::FileSystem::Default())) {}
@@ -194,8 +198,7 @@ class RocksDbStore final : public DiskStore {
     });
     retry_on_full_disk([&] { return rename_durably(directory_, old_path); });
     retry_on_full_disk([&] { return rename_durably(new_path, directory_); });
-    if ((damage_.has_damage() || damage_.get_origin() == proto::STORE_ORIGIN_OLD_REPAIR) &&
-        options_.retire_files) {
+    if ((damage_.has_damage() || needs_reference(damage_.get_origin())) && options_.retire_files) {
       retry_on_full_disk([&] { return options_.retire_files(old_path); });
     }
     damage_.clear_damage();
@@ -389,7 +392,7 @@ class RocksDbStore final : public DiskStore {
   DamageRecheck damage_recheck_{damage_, damaged_files_};
   SharedDatabase database_{damage_, damaged_files_};
   const VerifyingReader reader_ = database_.create_reader();
-  // Keeps the thread that collects garbage away from erase_all.
+  // Keeps the threads that collect garbage or mark the store away from erase_all.
   mutable std::shared_mutex replacement_mutex_;
   std::unique_ptr<GarbageCollector> garbage_collector_;
   std::atomic<bool> may_have_moved_blobs_ = false;

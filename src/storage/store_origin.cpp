@@ -15,6 +15,7 @@ namespace {
 using Path = std::filesystem::path;
 
 Path get_copy_marker_path(const Path& directory) { return directory.parent_path() / "COPIED"; }
+Path get_suspect_marker_path(const Path& directory) { return directory / "SUSPECT"; }
 
 // Release 0.4.0 keeps the bytes of each block that it overwrites, for as long as the store exists.
 bool has_overwritten_block(const Path& directory) {
@@ -56,6 +57,9 @@ proto::StoreOrigin find_store_origin(rocksdb::DB& database) {
   if (has_overwritten_block(database.GetName())) {
     return proto::STORE_ORIGIN_OLD_REPAIR;
   }
+  if (check_existence(get_suspect_marker_path(database.GetName())).value_or(true)) {
+    return proto::STORE_ORIGIN_SUSPECT_COPY;
+  }
   const bool is_marked = check_existence(get_copy_marker_path(database.GetName())).value_or(true);
   return !is_marked && is_first_database(database) ? proto::STORE_ORIGIN_LOG
                                                    : proto::STORE_ORIGIN_UNKNOWN;
@@ -63,6 +67,10 @@ proto::StoreOrigin find_store_origin(rocksdb::DB& database) {
 
 Result<void> mark_store_as_copy(const Path& directory) {
   return write_file_durably(get_copy_marker_path(directory), "");
+}
+
+Result<void> mark_store_as_suspect_copy(const Path& directory) {
+  return write_file_durably(get_suspect_marker_path(directory), "");
 }
 
 }  // namespace epochfs::storage

@@ -155,18 +155,113 @@ TEST_F(RaftDamage, StoreWithAnOldRepairIsReplacedOnlyFromOneThatWasNeverCopied) 
   EXPECT_TRUE(group.wait_for_convergence());
 }
 
-TEST_F(RaftDamage, CopyOfAStoreWithAnOldRepairIsReplaced) {
+// The parameter has the origin of each member. All stores but the references lack a record.
+class RaftDamageWithWrongCopy
+    : public RaftDamage,
+      public testing::WithParamInterface<std::array<proto::StoreOrigin, 3>> {
+ protected:
+  void SetUp() override {
+    RaftDamage::SetUp();
+    proto::WriteBatch erasure;
+    erasure.add_writes()->set_key(keys[0]);
+    for (const ServerId member_id : {0, 1, 2}) {
+      group.get_store(member_id).get_damage().set_origin(GetParam()[member_id]);
+      if (GetParam()[member_id] != proto::STORE_ORIGIN_LOG) {
+        group.get_store(member_id).apply_batch(erasure);
+      }
+    }
+  }
+
+  static ServerId find_member(proto::StoreOrigin origin) {
+    return std::ranges::find(GetParam(), origin) - GetParam().begin();
+  }
+
+  bool wait_for_origin(ServerId member_id, proto::StoreOrigin origin) {
+    return group.get_world().run_until(
+        [&] { return group.get_store(member_id).get_damage().get_origin() == origin; }, 2min);
+  }
+
+  void expect_replaced_stores() {
+    group.get_world().run_for(3min);
+    for (const ServerId member_id : {0, 1, 2}) {
+      EXPECT_TRUE(group.get_store(member_id).get_value(keys[0])) << member_id;
+      EXPECT_FALSE(storage::needs_reference(group.get_store(member_id).get_damage().get_origin()));
+    }
+    EXPECT_EQ(group.find_leader(), 0);
+    EXPECT_TRUE(group.wait_for_convergence());
+  }
+
+  const ServerId reference_id = find_member(proto::STORE_ORIGIN_LOG);
+  const ServerId copy_id = find_member(proto::STORE_ORIGIN_UNKNOWN);
+  const ServerId old_repair_id = find_member(proto::STORE_ORIGIN_OLD_REPAIR);
+};
+
+INSTANTIATE_TEST_SUITE_P(, RaftDamageWithWrongCopy, testing::ValuesIn([] {
+                           std::array origins{proto::STORE_ORIGIN_UNKNOWN, proto::STORE_ORIGIN_LOG,
+                                              proto::STORE_ORIGIN_OLD_REPAIR};
+                           std::vector permutations(1, origins);
+                           while (std::ranges::next_permutation(origins).found) {
+                             permutations.push_back(origins);
+                           }
+                           return permutations;
+                         }()));
+
+TEST_P(RaftDamageWithWrongCopy, EachWrongStoreIsReplacedOnce) {
+  const uint64_t replacement_count = get_probe_counter("raft.store_replaced");
+  const size_t term_count = group.get_leader_term_count();
+  expect_replaced_stores();
+  EXPECT_EQ(get_probe_counter("raft.store_replaced"), replacement_count + 2);
+  EXPECT_LE(group.get_leader_term_count(), term_count + 3);
+}
+
+TEST_P(RaftDamageWithWrongCopy, CopyDoesNotServeAfterACrashThatFollowsTheFirstReplacement) {
+  ASSERT_TRUE(wait_for_origin(old_repair_id, proto::STORE_ORIGIN_UNKNOWN));
+  ASSERT_TRUE(
+      group.get_world().run_until([&] { return group.get_batch_number(old_repair_id) == 100; }));
+  group.get_world().run_for(500ms);
+  group.crash_member(copy_id);
+  group.start_member(copy_id);
+  group.get_world().run_for(2s);
+  group.crash_member(reference_id);
+
+  EXPECT_FALSE(group.get_world().run_until([&] { return group.is_serving(copy_id); }, 15s));
+  EXPECT_EQ(group.find_leader(), old_repair_id);
+  group.start_member(reference_id);
+  expect_replaced_stores();
+}
+
+TEST_P(RaftDamageWithWrongCopy, CopyPrecedesTheOldRepairAndOverwritesNoReference) {
+  ASSERT_TRUE(wait_for_origin(copy_id, proto::STORE_ORIGIN_SUSPECT_COPY));
+  group.isolate_members({reference_id});
+  group.get_world().run_for(10s);
+  EXPECT_EQ(group.find_leader(), copy_id);
+  ASSERT_TRUE(group.commit_batches(100, 1000));
+  group.isolate_members({});
+  group.get_world().run_for(30s);
+
+  EXPECT_EQ(group.get_store(reference_id).get_damage().get_origin(), proto::STORE_ORIGIN_LOG);
+}
+
+TEST_F(RaftDamage, CopyOfAStoreWhoseOldRepairIsGoneIsReplaced) {
   proto::WriteBatch erasure;
   erasure.add_writes()->set_key(keys[0]);
-  for (const ServerId member_id : {1, 2}) {
-    group.get_store(member_id).apply_batch(erasure);
-  }
-  group.get_store(1).get_damage().set_origin(proto::STORE_ORIGIN_OLD_REPAIR);
+  group.get_store(2).apply_batch(erasure);
   group.get_store(2).get_damage().set_origin(proto::STORE_ORIGIN_UNKNOWN);
   group.get_world().run_for(2min);
-  EXPECT_TRUE(group.get_store(1).get_value(keys[0]));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(group.get_store(2).get_value(keys[0])) << "bug 3683",
-                          "bug 3683");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(group.get_store(2).get_value(keys[0])) << "bug 3880",
+                          "bug 3880");
+}
+
+TEST_F(RaftDamage, TwoStoresWithAnOldRepairAreReplaced) {
+  for (const ServerId member_id : {0, 1}) {
+    group.get_store(member_id).get_damage().set_origin(proto::STORE_ORIGIN_OLD_REPAIR);
+  }
+  group.get_world().run_for(3min);
+  for (const ServerId member_id : {0, 1}) {
+    EXPECT_EQ(group.get_store(member_id).get_damage().get_origin(), proto::STORE_ORIGIN_UNKNOWN);
+  }
+  EXPECT_EQ(group.find_leader(), 0);
+  EXPECT_TRUE(group.wait_for_convergence());
 }
 
 TEST_F(RaftDamage, LeaderWithAnOldRepairOverwritesNoReference) {

@@ -155,6 +155,18 @@ TEST_F(StorageDirectoryTest, OriginShowsAnOldRepairAndACopy) {
   expect_empty_with_old_files_kept(".blob");
 }
 
+TEST_F(StorageDirectoryTest, SuspectCopyKeepsItsMarkUntilItIsRetired) {
+  const auto get_origin = [&] {
+    return get_or_abort(open_directory())->get_store().get_damage().get_origin();
+  };
+  get_or_abort(open_directory())->get_store().get_damage().mark_as_suspect_copy();
+  EXPECT_EQ(get_origin(), proto::STORE_ORIGIN_SUSPECT_COPY);
+
+  get_or_abort(open_directory())->get_store().erase_all();
+  EXPECT_EQ(get_origin(), proto::STORE_ORIGIN_UNKNOWN);
+  expect_empty_with_old_files_kept(".blob");
+}
+
 TEST_F(StorageDirectoryTest, OriginStaysForgotten) {
   get_or_abort(open_directory())->get_store().get_damage().forget_origin();
 

@@ -108,11 +108,13 @@ MemoryKeyValueStore::MemoryKeyValueStore(MemoryStoreDisk& disk, WorkMeter* meter
                                          std::function<void()> restart_process)
     : disk_(disk),
       meter_(meter),
-      damage_(disk.damage_record_,
-              {.store_record =
-                   [&disk](const proto::DamageRecord& record) { disk.damage_record_ = record; },
-               .restart_process = std::move(restart_process),
-               .mark_as_copy = [&disk] { disk.origin_ = proto::STORE_ORIGIN_UNKNOWN; }}),
+      damage_(
+          disk.damage_record_,
+          {.store_record =
+               [&disk](const proto::DamageRecord& record) { disk.damage_record_ = record; },
+           .restart_process = std::move(restart_process),
+           .mark_as_copy = [&disk] { disk.origin_ = proto::STORE_ORIGIN_UNKNOWN; },
+           .mark_as_suspect_copy = [&disk] { disk.origin_ = proto::STORE_ORIGIN_SUSPECT_COPY; }}),
       reader_(std::make_unique<Reader>(*this, records_), damage_, damage_.get_intervals()) {
   disk_.flush_changes();
   *records_ = disk_.flushed_records_;

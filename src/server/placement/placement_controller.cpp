@@ -68,15 +68,21 @@ bool has_running_steps(const proto::ClusterMap& map) {
          map.unopened_shard_count() != 0 || !have_all_had_leaders(map);
 }
 
-// A store that release 0.4.0 has repaired does not lead, and only a reference replaces it.
-bool keeps_old_repair(const proto::ShardReport& report, ServerId server_id) {
-  const auto has_origin = [&](ServerId id, proto::StoreOrigin origin) {
-    return std::ranges::any_of(report.stores(), [&](const proto::StoreHealth& store) {
-      return store.server_id() == id && store.has_origin() && store.origin() == origin;
-    });
-  };
-  return has_origin(server_id, proto::STORE_ORIGIN_OLD_REPAIR) &&
-         !has_origin(report.leader_server_id(), proto::STORE_ORIGIN_LOG);
+// A store that release 0.4.0 has repaired does not lead, and beside a suspect copy the safest store
+// leads. Only a leading reference replaces either, once all `replica_count` replicas are upgraded.
+bool keeps_old_repair(const proto::ShardReport& report, ServerId server_id, int replica_count) {
+  bool is_leader_displaced = false;
+  bool is_leader_reference = false;
+  int upgraded_count = 0;
+  for (const proto::StoreHealth& store : report.stores()) {
+    is_leader_displaced |=
+        store.origin() == proto::STORE_ORIGIN_SUSPECT_COPY ||
+        (store.server_id() == server_id && store.origin() == proto::STORE_ORIGIN_OLD_REPAIR);
+    is_leader_reference |=
+        store.server_id() == report.leader_server_id() && store.origin() == proto::STORE_ORIGIN_LOG;
+    upgraded_count += store.has_origin() ? 1 : 0;
+  }
+  return is_leader_displaced && (!is_leader_reference || upgraded_count < replica_count);
 }
 
 // A preferred leader that is down or cannot lead is not waited for.
@@ -87,7 +93,8 @@ bool have_preferred_leaders(const proto::MembershipStatus& status) {
     if (!report.has_leader_server_id() ||
         (report.leader_server_id() != preferred_id &&
          status.servers(static_cast<int>(preferred_id)).is_reachable() &&
-         !keeps_old_repair(report, preferred_id))) {
+         !keeps_old_repair(report, preferred_id,
+                           status.cluster_map().shards(shard_id).server_ids_size()))) {
       return false;
     }
   }

@@ -2,7 +2,8 @@
 
 Trigger: the steps of repair_loses_cached_table_block.py on release 0.4.0 leave server 1 without the
 records of one block. All servers are then upgraded. With --copied, server 2 has first copied that
-store, so the wrong stores are a majority. With --control the repair drops nothing.
+store, so the wrong stores are a majority. --unattended does the same, and omits the operator's
+step. With --control the repair drops nothing.
 
 Expected: `fsck` blames no intact replica. After the step of docs/damage.md for the replicas that it
 still names, every replica has all files, and the wrong store is kept.
@@ -24,7 +25,8 @@ from support.processes import (
 )
 from support.runner import IS_CONTROL, run_reproducer
 
-IS_COPIED = "--copied" in sys.argv
+IS_UNATTENDED = "--unattended" in sys.argv
+IS_COPIED = "--copied" in sys.argv or IS_UNATTENDED
 NAMES = [f"{directory}/{index}" for directory in range(30) for index in range(100)]
 DAMAGED_NAMES = ["10/50", "25/50"]
 
@@ -131,7 +133,9 @@ def check_saved_files():
 
         cluster.upgrade_servers_and_edges()
         cluster.restart_node("mount-0", EPOCHFS)
-        if IS_COPIED:
+        if IS_UNATTENDED:
+            wait_until((get_shard_path(cluster, 2) / "damaged").exists, 60)
+        elif IS_COPIED:
             blamed_ids = list_blamed_ids(cluster)
             if 0 in blamed_ids:
                 return "server 0 is not blamed", f"blamed_ids={blamed_ids}"

@@ -2,7 +2,8 @@
 
 Trigger: release 0.4.0 repairs one table block on server 0. The other two stores are no references,
 because their files were copied without their times. All servers are then upgraded. With --control
-the copies keep their times, so the store of server 0 is replaced.
+the copies keep their times, so the store of server 0 is replaced. With --mixed they keep them too,
+and server 2 is not upgraded yet.
 
 Expected: all replicas are healthy and nothing is left to move or copy, so `--wait` returns with 0
 (docs/commands.md#administration).
@@ -10,12 +11,14 @@ Expected: all replicas are healthy and nothing is left to move or copy, so `--wa
 
 import os
 import shutil
+import sys
 
 from support.cluster import start_cluster
 from support.files import write_file
 from support.processes import EPOCHFS, RELEASED_BINARY_0_4_0, run_command, run_with_timeout
 from support.runner import IS_CONTROL, run_reproducer
 
+IS_MIXED = "--mixed" in sys.argv
 CONTENTS = [os.urandom(900) for _ in range(600)]
 
 
@@ -28,7 +31,7 @@ def damage_table(cluster):
 
 def copy_data_directory(cluster, name):
     path, copy_path = cluster.get_data_path(name), cluster.work_directory / name
-    run_command("cp", "-a" if IS_CONTROL else "-r", path, copy_path)
+    run_command("cp", "-a" if IS_CONTROL or IS_MIXED else "-r", path, copy_path)
     shutil.rmtree(path)
     copy_path.rename(path)
 
@@ -48,7 +51,12 @@ def check_wait():
             copy_data_directory(cluster, name)
             cluster.start_node(name)
             cluster.wait_until_healthy()
-        cluster.upgrade_servers_and_edges()
+        if IS_MIXED:
+            for name in ["server-1", "server-0"]:
+                cluster.restart_node(name, EPOCHFS)
+                cluster.wait_until_healthy()
+        else:
+            cluster.upgrade_servers_and_edges()
         result = cluster.run_admin("status", "--wait", "25s", check=False)
         print(result.stdout, result.stderr)
         return "exit_status=0", f"exit_status={result.returncode}"
