@@ -60,7 +60,9 @@ def test_a_copy_of_a_running_added_server_does_not_start(grown_cluster, tmp_path
 
 
 @pytest.mark.parametrize("is_map_damaged", [False, True])
-def test_a_command_for_the_copy_does_not_reach_the_original(grown_cluster, tmp_path, is_map_damaged):
+def test_a_command_for_the_copy_does_not_reach_the_original(
+    grown_cluster, tmp_path, is_map_damaged
+):
     (tmp_path / "source").mkdir()
     if is_map_damaged:
         (tmp_path / "copy/cluster-map").write_text("damaged")
@@ -161,13 +163,16 @@ def test_restore_refuses_bad_input_and_changes_nothing(start_cluster, tmp_path):
 def test_restore_checks_a_backup_whose_cluster_map_is_damaged(start_cluster, tmp_path):
     cluster = start_cluster(servers=1, shards=1, edges=0, mounts=0)
     cluster.down()
-    data_directory, config_path = cluster.directory / "data/server-0", cluster.directory / "cluster.toml"
+    data_directory = cluster.directory / "data/server-0"
+    config_path = cluster.directory / "cluster.toml"
     config_text = config_path.read_text()
     options = [data_directory, f"--config={config_path}"]
     authority_option = f"--authority={cluster.directory}/authority"
     (data_directory / "cluster-map").write_text("damaged")
 
-    result = run_epochfs("restore", tmp_path / "test.plan", *options, authority_option, "--test", check=False)
+    result = run_epochfs(
+        "restore", tmp_path / "test.plan", *options, authority_option, "--test", check=False
+    )
     assert "other addresses than the original" in result.stderr
     assert config_path.read_text() == config_text
 
