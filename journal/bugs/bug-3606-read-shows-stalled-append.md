@@ -1,6 +1,6 @@
 # Bug 3606: a `read` shows a stalled append in place of another mount's record
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model), by reading the fix of [bug 3600](bug-3600-stalled-append-overwrites-record.md), and shown on real mounts. Version 0.4.0 has it too.
 
@@ -12,16 +12,22 @@ A cached append at an outdated offset has copied a part of its data, and sleeps 
 
 A read waited only for an append whose offset was outdated at its announcement, and only until that append was stalled.
 
-## Failed attempt
+## Fix
 
-In commit 78fd31cb, the GETATTR of a read waited as long as a write-back is deferred, and no reply had a timeout meanwhile. That was undone for two reasons:
+The GETATTR of a read waits until the WRITE arrives, the call returns, or an inspection shows a write by offset. No reply has a timeout meanwhile.
+A `pread` that ends below each size that the kernel may have had does not wait.
 
-- The tester's scripts for this bug and [bug 3609](bug-3609-stalled-append-is-split.md) read the file before they release the buffer. Each of 12 runs then hung beyond its alarm signal.
-- A reviewer (a model) found a deadlock by reading. `lseek(SEEK_END)` holds the inode's lock during that GETATTR. If a relocated append has ended at a page boundary,
-  its thread's next `write` sleeps on the lock, and counts as the stalled append.
-
-The next attempt should detect `lseek` and call `record_lock_holder`, as a refresh does, and add such a thread to the test `SharedLog`.
+The first version, in commit 78fd31cb, was undone because it could deadlock. `lseek(SEEK_END)` holds the inode's lock during the same GETATTR, and so hid the return of an append.
+The daemon now identifies that call by its number or its stack, and ends the announcement.
 
 ## Tests
 
-`PageCacheRace.AReadDoesNotShowAnAppendThatHasSleptThroughARecall` and `tests/reproducers/programs/read_shows_stalled_append.py` are expected failures.
+`PageCacheRace.AReadDoesNotShowAnAppendThatHasSleptThroughARecall`, `PageCacheRace.ASeekDoesNotWaitForTheThreadOfARelocatedAppend` and `tests/reproducers/programs/read_shows_stalled_append.py`
+
+The script's first read now has its own thread, because it waits for the buffer that the script releases later. It still requires the record from each read.
+
+## Cost
+
+Reads of that file on that mount wait for the buffer of such an append. On ext4 they do not. An earlier reply is unsafe, because the append can wake and copy before the read does.
+
+A splice or a mapping sends no GETATTR; see [bug 3222](bug-3222-first-fault-shows-misplaced-append.md).

@@ -199,6 +199,7 @@ class PageCacheRace : public testing::TestWithParam<int> {
   std::string store_during_append(Task Thread::* pause_hook, const Task& extend_file,
                                   const Task& before_store);
   void append_on_other_mount();
+  Result<void> store_before_stalled_copy(Task Thread::* pause_hook);
 
   // Reads while the truncating thread has received its reply and has not applied it.
   void check_read_during_truncation() {
@@ -560,7 +561,102 @@ TEST_P(PageCacheRace, AReadDoesNotShowAnAppendThatHasSleptThroughARecall) {
     get_scheduler().sleep_for(1s);
   };
   store_during_append(&Thread::before_copy, [&] { append_on_other_mount(); }, start_read);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(data, "b") << "bug 3606", R"(Which is: "c")");
+  EXPECT_EQ(data, "b");
+}
+
+// The append sleeps on its buffer during a store to the other mount's record. Returns the result of
+// a later fsync.
+Result<void> PageCacheRace::store_before_stalled_copy(Task Thread::* pause_hook) {
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, 4)); });
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file"), "aaaa");  // Ends the reservation of the pages.
+  bool is_extended = false;
+  bool is_stalled = false;
+  bool is_stored = false;
+  Result<void> result;
+  start_thread(0ms, [&](Thread& thread) {
+    thread.system_call = fmt::format("{} 0 0 1 0 0", SYS_write);
+    thread.before_copy = [&] {
+      is_stalled = thread.is_faulting_in_buffer = true;
+      get_scheduler().wait_until("store", [&] { return is_stored; });
+      thread.is_faulting_in_buffer = false;
+    };
+    thread.*pause_hook = [&, next = thread.*pause_hook] {
+      get_scheduler().wait_until("extension", [&] { return is_extended; });
+      if (next) {
+        next();
+      }
+    };
+    file_.handle->info.flags |= O_APPEND;
+    EXPECT_THAT(write_file(file_, 0, "c"), Succeeds());
+    result = sync_file(file_);
+  });
+  start_thread(0ms, [&](Thread& thread) {
+    get_scheduler().wait_until("stall", [&] { return is_stalled; });
+    thread.system_call = "-1 1 1";  // A page fault.
+    store_byte(4, 's');
+    is_stored = true;
+  });
+  cluster_.run_for(kSchedulingDelay);
+  append_on_other_mount();
+  is_extended = true;
+  start_thread(0ms, [](Thread&) {});  // Makes the scheduler check its conditions.
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file"), "aaaabc");
+  return result;
+}
+
+TEST_P(PageCacheRace, FsyncReportsAStoreThatAnAppendErasesAfterARecall) {
+  EXPECT_THAT(store_before_stalled_copy(&Thread::before_copy), FailsWith(std::errc::io_error));
+}
+
+TEST_P(PageCacheRace, FsyncReportsAStoreThatAStalledAppendAtAnOutdatedSizeErases) {
+  const bool is_saved = store_before_stalled_copy(&Thread::before_announcement).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_saved) << "bug 3222", "bug 3222");
+}
+
+// The mount has no lease when the second part arrives.
+TEST_P(PageCacheRace, AnAppendThatSleepsThroughARecallReturnsAShortCount) {
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, kPageBytes - 1)); });
+  join_threads();
+  bool is_extended = false;
+  uint64_t written_bytes = 0;
+  start_thread(0ms, [&](Thread& thread) {
+    thread.system_call = fmt::format("{} 0 0 2 0 0", SYS_write);
+    thread.after_copy = [&] {
+      get_scheduler().wait_until("extension", [&] { return written_bytes == 0 || is_extended; });
+    };
+    file_.handle->info.flags |= O_APPEND;
+    invalidate_pages(file_.get_inode(), kAllPageIndexes);
+    std::ignore = write_file(file_, 0, std::string(1 + kPageBytes, 'c'), written_bytes);
+  });
+  cluster_.run_for(kSchedulingDelay);
+  ASSERT_OK(remote_.write_file("/d/file", kPageBytes, "b"));
+  EXPECT_EQ(remote_.read_file("/d/file").value().size(), kPageBytes + 1);
+  is_extended = true;
+  start_thread(0ms, [](Thread&) {});  // Makes the scheduler check its conditions.
+  join_threads();
+  EXPECT_EQ(written_bytes, 1);
+  EXPECT_EQ(remote_.read_file("/d/file").value().substr(kPageBytes - 1), "cb");
+}
+
+// The lseek takes the lock of the inode between the two appends, and hides the return of the first.
+TEST_P(PageCacheRace, ASeekDoesNotWaitForTheThreadOfARelocatedAppend) {
+  extend_on_other_mount();
+  start_thread(0ms, [&](Thread& thread) {
+    thread.system_call = fmt::format("{} 0 0 1 0 0", SYS_write);
+    file_.handle->info.flags |= O_APPEND;
+    EXPECT_THAT(write_file(file_, 0, "c"), Succeeds());
+    EXPECT_THAT(write_file(file_, 0, "d"), Succeeds());
+  });
+  start_thread(0ms, [&](Thread& thread) {
+    thread.interface = CallInterface::k32Bit;
+    thread.system_call = fmt::format("{} 0 0 0 0 0", SYS_lseek);
+    get_scheduler().wait_until("append", [&] { return file_.get_inode().lock.has_writer(); });
+    EXPECT_EQ(seek_to_end(file_), 4);
+  });
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file"), "abbcd");
 }
 
 TEST_P(PageCacheRace, TheFirstPageFaultSucceedsIfItBlocksAMisplacedAppend) {

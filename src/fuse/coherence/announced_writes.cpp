@@ -115,6 +115,7 @@ Result<void> WriteCoherence::classify_announcement(Request& request, InodeId ino
 void WriteCoherence::record_announcing_call(Request& request, InodeId inode_id,
                                             const SystemCall& call) {
   request.data_change = request.data_change.value_or(call.data_change);
+  request.has_direct_flag = call.has_direct_flag;
   if (call.is_write) {
     resizes_.record_lock_holder(request, inode_id);
   } else if (call.data_change == DataChange::kUnknown) {
@@ -192,12 +193,18 @@ Result<bool> WriteCoherence::prepare_announced_write(Request& request, client::O
       std::ranges::any_of(state.ungated_thread_ids,
                           [&](const auto& entry) { return entry.second != request.thread_id; }) ||
       (may_have_readers && may_have_storing_handle);
-  if (request.may_be_misplaced && (may_expose_copy || request.page_drop_count > kMaxDropCount)) {
+  // With O_DIRECT the kernel copies into no page, unless it fails to drop one. The descriptor of an
+  // asynchronous call is unknown.
+  const bool may_copy_misplaced_data =
+      request.may_be_misplaced &&
+      !request.has_direct_flag.value_or(state.direct_flag_count != 0 &&
+                                        state.direct_flag_count == state.cached_handle_count);
+  if (may_copy_misplaced_data && (may_expose_copy || request.page_drop_count > kMaxDropCount)) {
     PROBE("fuse.append_refused");
     refuse_announced_write(request, inode_id, std::errc::interrupted);
     return false;
   }
-  if (request.may_be_misplaced) {
+  if (may_copy_misplaced_data) {
     record_announcement(request, inode_id, view.get_size_bytes());  // A drain then admits fills.
     RETURN_IF_ERROR(exclude_readers(request, inode_id));
   }

@@ -87,21 +87,14 @@ Result<void> WriteCoherence::follow_overtaken_append(Request& write_back) {
       })) {
     return requests_.poll_request(write_back);
   }
-  const Resize* write = find_overtaken_append(write_back);
-  if (write == nullptr) {
+  if (find_overtaken_append(write_back) == nullptr) {
     return {};
   }
-  RETURN_IF_ERROR(resizes_.follow_resize(write_back, inode_id, *write));
-  ASSIGN_OR_RETURN(const SystemCall call, requests_.inspect_thread(write_back, write->thread_id));
-  if (call.kind != SystemCallKind::kRunning && !call.is_write) {
-    resizes_.end_announced_write(inode_id);  // The next holder of the lock hides its return.
+  ASSIGN_OR_RETURN(const std::optional<SystemCall> call, find_stalled_append(write_back, inode_id));
+  if (!call) {
     return {};
   }
-  if (call.data_change == DataChange::kAtOffset) {
-    resizes_.set_unknown_data(inode_id, false);
-    return {};
-  }
-  if (!call.is_faulting || !recalls_.is_draining(inode_id, Drain::Phase::kPages)) {
+  if (!call->is_faulting || !recalls_.is_draining(inode_id, Drain::Phase::kPages)) {
     write_back.resize_sequence = 0;  // Repeats the check for a stall.
     return requests_.poll_request(write_back);
   }

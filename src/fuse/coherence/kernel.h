@@ -55,7 +55,9 @@ struct SystemCall {
   pid_t thread_id = 0;
   SystemCallKind kind = SystemCallKind::kUnknown;
   bool is_chown = false;
+  bool is_seek = false;  // It is lseek, which holds the lock of the inode during its GETATTR.
   DataChange data_change = DataChange::kUnknown;
+  std::optional<bool> has_direct_flag;  // O_DIRECT of the descriptor that it writes, if known.
   bool is_write = false;     // It is write, io_submit or a similar call, and so no truncation.
   uint64_t write_bytes = 0;  // The count of a write or pwrite.
   bool is_faulting = false;  // Its stack shows a page fault.

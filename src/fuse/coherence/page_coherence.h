@@ -20,8 +20,9 @@ namespace epochfs::fuse {
 struct OpenMode {
   [[nodiscard]] bool is_writable() const { return is_direct || is_mappable; }
 
-  bool is_direct = false;    // Its reads and writes bypass the page cache.
-  bool is_mappable = false;  // It allows a shared writable mapping.
+  bool is_direct = false;        // Its reads and writes bypass the page cache.
+  bool is_mappable = false;      // It allows a shared writable mapping.
+  bool has_direct_flag = false;  // It was opened for writing with O_DIRECT.
 };
 
 // Of one write-back of many files. Each job blocks a thread.

@@ -75,7 +75,7 @@ class ResizeTracker : CoherenceContext {
   [[nodiscard]] bool belongs_to_resize(const Request& request) const;
   [[nodiscard]] bool has_locked_resize(InodeId inode_id, RequestKind kind) const;
   [[nodiscard]] bool has_resize(InodeId inode_id) const;
-  void end_previous_resizes(const Request& request);
+  void end_previous_resizes(Request& request);
   void end_locked_resize(InodeId inode_id);
   void end_applied_setattr(pid_t thread_id);
   void watch_locked_resize(InodeId inode_id);
@@ -130,6 +130,7 @@ class ResizeTracker : CoherenceContext {
   using Resizes = absl::btree_map<InodeId, Resize>;
 
   // resizes.cpp
+  [[nodiscard]] bool is_next_part(const Request& write) const;
   [[nodiscard]] bool may_continue_write(const Request& request) const;
   [[nodiscard]] bool may_progress(InodeId inode_id, const Resize& resize);
   void probe_resize(Resizes& resizes, InodeId inode_id);

@@ -137,8 +137,9 @@ void PageCoherence::follow_queued_write_backs(const std::shared_ptr<WriteBackWai
 // The task follows those that report a failed write-back to the client.
 bool PageCoherence::finish_write_back_wait(WriteBackWait& wait) {
   if (requests_.has_held_request(wait.file_id, [&](const Request& request) {
-        return request.kind == RequestKind::kWriteBack &&
-               request.arrival_sequence <= wait.last_sequence;
+        return (request.kind == RequestKind::kWriteBack &&
+                request.arrival_sequence <= wait.last_sequence) ||
+               request.has_erased_stores;
       })) {
     return false;
   }

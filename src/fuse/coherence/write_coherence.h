@@ -88,6 +88,10 @@ class WriteCoherence : CoherenceContext {
   [[nodiscard]] bool has_due_write_back(InodeId inode_id) const;
   void add_deferred_data(const Request& fill, std::string& data) const;
 
+  // stalled_appends.cpp
+  // Must succeed before the reply to a GETATTR with a file handle.
+  Result<void> follow_unknown_data(Request& request, InodeId inode_id);
+
   // write_space.cpp
   bool release_stalled_write(InodeId inode_id);
 
@@ -119,6 +123,7 @@ class WriteCoherence : CoherenceContext {
   // What decides whether a cached append to a mappable file can proceed.
   struct AppendState {
     uint32_t cached_handle_count = 0;  // The mappable handles that write through the page cache.
+    uint32_t direct_flag_count = 0;    // Those of them that were opened with O_DIRECT.
     std::optional<pid_t> reader_thread_id;  // Of all fills so far, or 0 for several.
     // The same for the fills that no GETATTR precedes: those of splices by open handle, and those
     // of page faults and unknown calls under the key 0.
@@ -146,6 +151,12 @@ class WriteCoherence : CoherenceContext {
   struct FillExclusion {
     pid_t thread_id = 0;
     uint64_t sequence = 0;  // Of its second GETXATTR.
+  };
+
+  // What an append at an outdated size has copied into pages.
+  struct MisplacedData {
+    std::string data;
+    bool may_erase_stores = false;  // The append has slept through a recall.
   };
 
   // opens.cpp
@@ -181,6 +192,11 @@ class WriteCoherence : CoherenceContext {
   [[nodiscard]] const Resize* find_overtaken_append(const Request& write_back) const;
   void defer_write_back(const Request& write_back, std::string_view data);
   Result<void> follow_overtaken_append(Request& write_back);
+
+  // stalled_appends.cpp
+  Result<std::optional<SystemCall>> find_stalled_append(Request& request, InodeId inode_id);
+  void record_erased_stores(InodeId inode_id);
+  void report_erased_stores(InodeId inode_id);
 
   // write_space.cpp
   Result<void> find_write_range(Request& request, InodeId inode_id);
@@ -224,8 +240,8 @@ class WriteCoherence : CoherenceContext {
   absl::flat_hash_map<InodeId, std::vector<ByteRange>> filled_ranges_;
   absl::flat_hash_map<InodeId, RecentFills> recent_fills_;
   absl::flat_hash_map<InodeId, ByteRange> erased_pages_;  // See fill_during_punch.
-  // What appends at an outdated size have copied into pages, by offset, until those are dropped.
-  std::map<InodeId, std::multimap<uint64_t, std::string>> misplaced_data_;
+  // By offset, until those pages are dropped.
+  std::map<InodeId, std::multimap<uint64_t, MisplacedData>> misplaced_data_;
 };
 
 }  // namespace epochfs::fuse

@@ -86,7 +86,8 @@ bool is_inode_lock_stack(std::string_view stack) {
 }
 
 // The stack identifies the calls of io_uring and of 32-bit programs, which have no native number.
-DataChange classify_data_change(const SystemCall& call, const CallRegisters& registers,
+// Also sets `call.has_direct_flag`.
+DataChange classify_data_change(SystemCall& call, const CallRegisters& registers,
                                 std::string_view stack) {
   const auto has_frame = [&](std::string_view name) {
     return stack.find(name) != std::string::npos;
@@ -112,6 +113,7 @@ DataChange classify_data_change(const SystemCall& call, const CallRegisters& reg
   if (!write_flags || !descriptor_flags) {
     return DataChange::kAtOffsetOrAppend;
   }
+  call.has_direct_flag = (*descriptor_flags & O_DIRECT) != 0;
   return is_appending_write(*write_flags, (*descriptor_flags & O_APPEND) != 0)
              ? DataChange::kAppend
              : DataChange::kAtOffset;
@@ -290,6 +292,7 @@ SystemCall read_system_call(pid_t thread_id) {
   call.may_create_entry &= classify_kernel_stack(stack) != SystemCallKind::kPathWalk;
   call.is_chown =
       std::ranges::count(kChownNumbers, number) != 0 || absl::StrContains(stack, "chown_common");
+  call.is_seek = number == SYS_lseek || absl::StrContains(stack, "fuse_file_llseek");
   call.is_stat = std::ranges::count(kStatNumbers, number) != 0;
   call.accepts_placeholder = call.is_stat || entry_call != nullptr || call.may_create_entry;
   call.data_change = classify_data_change(call, *registers, stack);

@@ -331,6 +331,7 @@ Result<struct stat> stat_file(const File& file) {
 // fuse_file_llseek uses the kernel's size, and not that of the reply.
 Result<uint64_t> seek_to_end(const File& file) {
   Inode& inode = file.get_inode();
+  const auto frame = enter_stack_frame(inode, &Thread::is_seeking);
   const Semaphore::Guard lock = lock_inode(inode);
   RETURN_IF_ERROR(update_attributes(inode, kSizeField, file.handle.get()));
   return inode.get_size_bytes();

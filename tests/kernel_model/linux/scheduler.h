@@ -56,6 +56,7 @@ struct Thread {
   bool is_reading_page = false;          // Its stack has a frame of fuse_read_folio.
   bool is_writing = false;               // Its stack has a frame of fuse_file_write_iter.
   bool is_truncating = false;            // Its stack has a frame of do_truncate.
+  bool is_seeking = false;               // Its stack has a frame of fuse_file_llseek.
   CallInterface interface = CallInterface::kNative;
   bool is_clearing_gap = false;        // It is in the truncate_pagecache_range of a write.
   bool is_faulting_in_buffer = false;  // Its write sleeps in handle_mm_fault.

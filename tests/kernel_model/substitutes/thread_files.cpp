@@ -54,6 +54,9 @@ std::string make_stack_text(const Thread& thread) {
   if (thread.is_reading) {
     return "filemap_read+\nfuse_file_read_iter";
   }
+  if (thread.is_seeking) {
+    return "fuse_simple_request\nfuse_file_llseek";
+  }
   if (thread.is_writing) {
     return thread.interface == CallInterface::k32Bit ? "fuse_file_write_iter\n vfs_write+"
                                                      : "fuse_file_write_iter";

@@ -4,7 +4,7 @@ Trigger: a writev appends two pages through O_RDWR, with O_APPEND from fcntl. It
 offset, and blocks on the first page of its buffer. Another mount appends and saves a record, and
 this mount reads it. The writev then copies its first page, and blocks on the second. Each page of
 the buffer maps a file of a paused mount. Nobody maps the log.
-Expected: a second pread of the record returns the same bytes, or waits for the append.
+Expected: each pread returns that record. It may wait for the append.
 Control: the other mount appends before the writev starts.
 """
 
@@ -48,7 +48,7 @@ def run_case():
             save_record(remote_descriptor)
             os.fstat(append_descriptor)
 
-        writer, reader = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
+        writer, reader = ThreadPoolExecutor(1), ThreadPoolExecutor(2)
         thread_id = writer.submit(threading.get_native_id).result()
         wchan_path = Path(f"/proc/self/task/{thread_id}/wchan")
         for index in BUFFER_MOUNT_INDEXES:
@@ -57,16 +57,17 @@ def run_case():
         require_within(lambda: "folio" in wchan_path.read_text())
         if not IS_CONTROL:
             save_record(remote_descriptor)
-        reads = [os.pread(read_descriptor, 4, PAGE_BYTES)]
+        reads = [reader.submit(os.pread, read_descriptor, 4, PAGE_BYTES)]
+        wait(reads, READ_TIMEOUT_SECONDS)
 
         cluster.send_signal("mount-2", signal.SIGCONT)
         wait([append], 0.5)
-        read = reader.submit(os.pread, read_descriptor, 4, PAGE_BYTES)
-        wait([read], READ_TIMEOUT_SECONDS)
+        reads.append(reader.submit(os.pread, read_descriptor, 4, PAGE_BYTES))
+        wait(reads[1:], READ_TIMEOUT_SECONDS)
         cluster.send_signal("mount-3", signal.SIGCONT)
         print("appended_bytes:", append.result(30))
-        reads += [read.result(30), os.pread(read_descriptor, 4, PAGE_BYTES)]
-        return [b"rrrr"] * 3, reads
+        reads.append(reader.submit(os.pread, read_descriptor, 4, PAGE_BYTES))
+        return [b"rrrr"] * 3, [read.result(30) for read in reads]
 
 
 run_reproducer(run_case)

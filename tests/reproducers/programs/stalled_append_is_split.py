@@ -4,6 +4,7 @@ Trigger: a write appends two pages through O_RDWR, with O_APPEND from fcntl, at 
 The second page of its buffer maps a file of a paused mount. Another mount appends and saves a
 record, the first mount reads the file, and the write continues.
 Expected: the bytes that the write reports are contiguous, so it is whole or has a short count.
+With --without-read, the first mount has no lease when the write continues.
 Control: the other mount appends after the write has returned.
 """
 
@@ -12,6 +13,7 @@ import itertools
 import mmap
 import os
 import signal
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -45,7 +47,8 @@ def run_case():
             append.result(30)
         os.write(remote_descriptor, b"r" * PAGE_BYTES)
         os.fsync(remote_descriptor)
-        os.pread(append_descriptor, 1, 0)
+        if "--without-read" not in sys.argv:
+            os.pread(append_descriptor, 1, 0)
         cluster.send_signal("mount-2", signal.SIGCONT)
         appended_bytes = append.result(30)
         content = read_file(cluster.get_path(1, "log"))
