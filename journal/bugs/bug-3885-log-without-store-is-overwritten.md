@@ -2,16 +2,16 @@
 
 Status: fixed. It was a remainder of [bug 3685](bug-3685-lost-log-beside-lost-store-loses-saved-data.md), and release 0.4.0 has it.
 
-Found by an independent tester (a model). A developer (a model) added the case of an empty disk.
+Found by an independent tester (a model).
 
 ## Symptom
 
-One of three replicas misses a save, and the store of the second does not open. The log of the third ends with zeros, or its disk is empty. The shard becomes healthy without the file,
+One of three replicas misses a save, and the store of the second does not open. The log of the third ends with zeros. The shard becomes healthy without the file,
 although the second log has it. This exceeds the fault limits.
 
 ## Cause
 
-Only a member that knew of its own lost entries required the position of a log without a store. Zeros at the end look like a torn write, and an empty disk has no retired log.
+Only a member that knew of its own lost entries required the position of a log without a store. Zeros at the end look like a torn write.
 
 ## Fix
 
@@ -19,7 +19,8 @@ Every starting member requires that position, as it does that of any other log.
 
 ## Tests
 
-`tests/reproducers/faults/zeroed_log_tail_and_damaged_store_lose_saved_file.py` and `RaftRecoveryWithAnOutdatedMember.LogWithoutAStore*`.
+`tests/reproducers/faults/zeroed_log_tail_and_damaged_store_lose_saved_file.py` and `RaftRecoveryWithAnOutdatedMember.LogWithoutAStoreBesideATruncatedLogIsPassedOn`, which fails without the fix.
+The case with an empty disk passed before too, because that member does not vote.
 
 ## Cost
 

@@ -22,6 +22,8 @@ constexpr Duration kSilentWriterTimeout = std::chrono::seconds(5);
 struct SpaceRelease {
   SessionId session_id = 0;
   uint64_t size_bytes = 0;
+  uint64_t earlier_used_bytes = 0;
+  Duration acceptance_time{0};
   Duration commit_time{0};
 };
 
@@ -119,6 +121,8 @@ class HistoryChecker {
     if (used_bytes < earlier_bytes && commit_time != facts_.commit_times.end()) {
       space_releases_.push_back({.session_id = event.session_id,
                                  .size_bytes = earlier_bytes - used_bytes,
+                                 .earlier_used_bytes = earlier_bytes,
+                                 .acceptance_time = event.time,
                                  .commit_time = commit_time->second});
     }
   }
@@ -141,6 +145,21 @@ class HistoryChecker {
       }
     }
     return size_bytes;
+  }
+
+  // A refusal may take effect at any time during `call`. Returns by how much the usage exceeded the
+  // present one before a release that another thread of its session made meanwhile.
+  [[nodiscard]] uint64_t count_concurrently_released_bytes(const HistoryEvent& event,
+                                                           const CallEvent& call) const {
+    const uint64_t used_bytes = model_.get_maximum_used_bytes({});
+    uint64_t peak_bytes = used_bytes;
+    for (const SpaceRelease& release : space_releases_) {
+      if (release.session_id == event.session_id &&
+          release.acceptance_time > call.outcome.start_time) {
+        peak_bytes = std::max(peak_bytes, release.earlier_used_bytes);
+      }
+    }
+    return peak_bytes - used_bytes;
   }
 
   Result<void> add_to_snapshots(const HistoryEvent& event, const CallEvent& call) {
@@ -195,7 +214,8 @@ class HistoryChecker {
   // P5 promises 80% of the capacity. Mutations that will be lost use space until then.
   [[nodiscard]] bool may_lack_space(const HistoryEvent& event, const CallEvent& call) const {
     const uint64_t common_bytes = model_.get_maximum_used_bytes(call.call);
-    uint64_t used_bytes = common_bytes + count_unreleased_bytes(event, call);
+    uint64_t used_bytes = common_bytes + count_unreleased_bytes(event, call) +
+                          count_concurrently_released_bytes(event, call);
     for (const auto& [session_id, view] : private_views_) {
       if (view) {
         used_bytes +=

@@ -230,6 +230,15 @@ TEST_F(RefusalAfterTruncation, IsNeverLegalForTheWriterItself) {
   EXPECT_FALSE(is_legal(5s, 60s));
 }
 
+TEST_F(RefusalAfterTruncation, IsLegalForAThreadOfTheWriterThatStartedBeforeIt) {
+  history_.back().session_id = kWriter;
+  history_[history_.size() - 2].time = 2s;
+  std::get<CallEvent>(history_.back().body).outcome.start_time = 1s;
+  EXPECT_TRUE(is_legal(3s, 60s));
+  std::get<CallEvent>(history_.back().body).outcome.start_time = 2s;
+  EXPECT_FALSE(is_legal(3s, 60s));
+}
+
 TEST_F(CheckHistory, DeletionMustWorkWithoutFreeSpace) {
   add_create(kWriter, 1, "a", kFileId);
   add_event(kWriter, CallEvent{{.kind = CallKind::kUnlink, .inode_id = kRootInodeId, .name = "a"},
