@@ -1,6 +1,6 @@
 # Bug 3466: an asynchronous read through `a+` leaves its buffer unchanged beside a `fork`
 
-Status: open.
+Status: a limit.
 
 Found by a developer (a model), in the fix of [bug 3313](bug-3313-read-beside-fork-returns-no-data.md).
 
@@ -15,6 +15,11 @@ The daemon does not know the address of the buffer. A submission entry can be re
 ## Failed attempt
 
 That of bug 3313.
+
+## Rejected
+
+Refusing each such read, as for bug 3469, would also fail every program that never forks. The kernel takes the pages before the daemon sees the request, and no file in `/proc` shows whether a
+`fork` has followed. Neither was built.
 
 ## Tests
 

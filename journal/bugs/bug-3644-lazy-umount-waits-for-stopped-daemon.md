@@ -1,6 +1,6 @@
 # Bug 3644: `umount -l` waits for a stopped daemon beside another mount
 
-Status: open. It is the remainder of [bug 3427](bug-3427-lazy-umount-hangs-beside-mount-namespace.md), and new in 0.4.1.
+Status: a limit. It is the remainder of [bug 3427](bug-3427-lazy-umount-hangs-beside-mount-namespace.md), and new in 0.4.1.
 
 Found by a developer (a model).
 
