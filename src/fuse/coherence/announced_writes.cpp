@@ -393,6 +393,12 @@ void WriteCoherence::record_announcement(const Request& request, InodeId inode_i
     state->second.refused_thread_id = 0;
     state->second.refusal_code = {};
   }
+  // has_abandoned_write needs the process after the thread has exited.
+  if (AppendState& state = append_states_[inode_id];
+      std::exchange(state.announcing_thread_id, request.thread_id) != request.thread_id) {
+    state.announcing_process_id =
+        read_thread_status(request.thread_id).value_or(ThreadStatus{}).process_id;
+  }
   if (const auto fills = recent_fills_.find(inode_id); fills != recent_fills_.end()) {
     fills->second.precede_write |= fills->second.thread_id == request.thread_id;
   }

@@ -63,6 +63,20 @@ bool is_writing_other_file(pid_t thread_id, InodeId inode_id) {
 
 }  // namespace
 
+// An execve or exit kills the other threads of its process, and then closes their files. A failed
+// chown, a getxattr or a write with a bad buffer also leaves an announcement without a WRITE.
+bool WriteCoherence::has_abandoned_write(InodeId inode_id, pid_t closing_thread_id) const {
+  const Resize* write = resizes_.find_announced_write(inode_id);
+  const auto state = append_states_.find(inode_id);
+  if (write == nullptr || write->is_applied || write->thread_id == closing_thread_id ||
+      state == append_states_.end() || has_address_space(write->thread_id)) {
+    return false;
+  }
+  const std::optional<ThreadStatus> status = read_thread_status(closing_thread_id);
+  return status && status->process_id == state->second.announcing_process_id &&
+         (status->thread_count == 1 || !has_address_space(closing_thread_id));
+}
+
 // Postpones `fill` while such a write may have held the lock of the inode since before the last
 // raise_size. Fails if that write is stalled.
 Result<void> WriteCoherence::follow_killed_write(Request& fill) {

@@ -97,6 +97,9 @@ class WriteCoherence : CoherenceContext {
 
   // killed_writes.cpp
   Result<void> follow_killed_write(Request& fill);
+  // Whether the execve or exit in which `closing_thread_id` closes the file may have killed a
+  // write.
+  [[nodiscard]] bool has_abandoned_write(InodeId inode_id, pid_t closing_thread_id) const;
 
   // truncations.cpp
   // Precedes announce_write. If it returns true, the reply must claim that the capabilities exist.
@@ -134,10 +137,12 @@ class WriteCoherence : CoherenceContext {
     uint64_t raise_sequence = 0;   // Of the last raise_size, until the inode's lock has been free.
     std::vector<pid_t> informed_thread_ids;     // They were in another call after that raise_size.
     absl::btree_set<pid_t> reading_thread_ids;  // They may be in a cached read; see record_reader.
-    bool has_size_waiter = false;   // A misplaced append has delayed the refresh of the size.
-    pid_t refused_thread_id = 0;    // Its next append precedes a drain.
-    std::errc refusal_code{};       // For the REMOVEXATTR that this thread has yet to send.
-    uint64_t refusal_sequence = 0;  // Of the refused GETXATTR.
+    bool has_size_waiter = false;     // A misplaced append has delayed the refresh of the size.
+    pid_t announcing_thread_id = 0;   // Of the last announcement.
+    pid_t announcing_process_id = 0;  // Of that thread, or 0 if it is unknown.
+    pid_t refused_thread_id = 0;      // Its next append precedes a drain.
+    std::errc refusal_code{};         // For the REMOVEXATTR that this thread has yet to send.
+    uint64_t refusal_sequence = 0;    // Of the refused GETXATTR.
   };
 
   // The page fills of a mappable file since its last cached WRITE.

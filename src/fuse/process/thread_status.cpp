@@ -84,6 +84,8 @@ ThreadStatus parse_thread_status(std::istream& stream) {
       status.is_uninterruptible = values.peek() == 'D';
     } else if (field == "Tgid:") {
       values >> status.process_id;
+    } else if (field == "Threads:") {
+      values >> status.thread_count;
     } else if (field == "NStgid:") {
       status.is_namespace_init = line.ends_with("\t1");
     } else if (field == "PPid:") {

@@ -19,6 +19,7 @@ inline constexpr Duration kSleepPollInterval = std::chrono::microseconds(20);
 struct ThreadStatus {
   pid_t process_id = 0;
   pid_t parent_process_id = 0;     // 0 if the parent is outside this PID namespace.
+  uint32_t thread_count = 0;       // Of its process.
   bool is_namespace_init = false;  // It has process id 1 in its own PID namespace.
   bool is_runnable = false;
   bool is_uninterruptible = false;  // As in a wait for a page or for the lock of an inode.
