@@ -90,6 +90,7 @@ Result<void> run_edge(const EdgeOptions& options) {
                    storage::open_storage_directory(runtime, storage_options));
   edge::EdgeNodeOptions node_options = fit_edge_to_disk(daemon.disk_bytes);
   node_options.is_disk_full = [&disk] { return disk.get_headroom_bytes() == 0; };
+  node_options.has_retired_log = storage->has_retired_files();
   spdlog::info("storing up to {} of epochs",
                config::format_size_bytes(node_options.capacity_bytes));
   const disk_cache::DiskCacheOptions cache_options =

@@ -24,6 +24,7 @@ class EdgeService final : public EdgeNode {
   EdgeService(Runtime& runtime, storage::AppendLog& log, EdgeNodeOptions options)
       : runtime_(runtime),
         on_revocations_(options.on_revocations),
+        has_retired_log_(options.has_retired_log),
         store_(log, std::move(options), runtime.generate_random_number()) {
     report_revocations();
     runtime.set_accept_handler(lifetime_.guard_callback(
@@ -268,6 +269,7 @@ class EdgeService final : public EdgeNode {
     proto::EdgeRecoverReply reply;
     const SessionLog* log = store_.find_log(key);
     reply.set_disk_id(store_.get_disk_id());
+    reply.set_has_retired_log(has_retired_log_);
     reply.set_writer_sequence(writers_.get_writer_sequence(key, runtime_.get_time()));
     if (log != nullptr && !log->is_discarded) {
       for (proto::EdgeEpoch& epoch : store_.read_epochs(*log, after_sequence)) {
@@ -306,6 +308,7 @@ class EdgeService final : public EdgeNode {
 
   Runtime& runtime_;
   std::function<void(const proto::CredentialRevocations&)> on_revocations_;
+  bool has_retired_log_;
   EpochStore store_;
   WriterTracker writers_{runtime_.get_time()};
   std::map<uint64_t, Peer> peers_;

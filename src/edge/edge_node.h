@@ -23,6 +23,8 @@ struct EdgeNodeOptions {
   uint64_t retained_log_count = 100'000;
   // While it returns true, the edge refuses new epochs as if it were at its capacity.
   std::function<bool()> is_disk_full = [] { return false; };
+  // The log has replaced a damaged one, which may hold epochs of any session.
+  bool has_retired_log = false;
   // Receives the stored revocations at the start, and after each list from the servers. May be
   // null.
   std::function<void(const proto::CredentialRevocations&)> on_revocations;

@@ -72,6 +72,11 @@ bool is_retired_log_intact(const Path& link_path) {
   return verify_log(link_path, read_file_from_disk).has_value();
 }
 
+bool is_retired_log_corrupt(const Path& link_path) {
+  const auto result = verify_log(link_path, read_file_from_disk);
+  return !result && result.error().code == kDamageErrorCode;
+}
+
 bool is_retired_store_readable(const Path& link_path) {
   return read_file_from_disk(link_path).has_value();
 }

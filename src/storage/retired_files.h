@@ -20,8 +20,9 @@ namespace epochfs::storage {
 [[nodiscard]] Result<void> remove_unlinked_logs(const std::filesystem::path& link_path,
                                                 const std::filesystem::path& directory);
 
-// Both read from the disk, and return false without a link.
+// These read from the disk, and return false without a link or after a read error.
 [[nodiscard]] bool is_retired_log_intact(const std::filesystem::path& link_path);
+[[nodiscard]] bool is_retired_log_corrupt(const std::filesystem::path& link_path);
 [[nodiscard]] bool is_retired_store_readable(const std::filesystem::path& link_path);
 
 // Replaces the log at `log_path` with the retired one, if that is intact. With `keeps_records`, the

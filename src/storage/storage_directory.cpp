@@ -214,6 +214,9 @@ class LockedDirectory final : public StorageDirectory {
       if (!result && !is_damaged(result)) {
         return result;
       }
+      if (is_latest_log_awaited()) {
+        break;
+      }
     }
     // Its records would precede those of an earlier log that has moved back.
     if (!has_target(retired_log_link_)) {
@@ -230,10 +233,16 @@ class LockedDirectory final : public StorageDirectory {
     return open_log();
   }
 
+  // The earliest log then stays retired, because its outdated records of a session would pass for
+  // all epochs of that session.
+  [[nodiscard]] bool is_latest_log_awaited() const {
+    return has_target(latest_log_link_) && !is_retired_log_corrupt(latest_log_link_);
+  }
+
   void recheck_retired_files() {
     ++recheck_tick_count_;
     if ((std::has_single_bit(recheck_tick_count_) || recheck_tick_count_ % kMaxRecheckTicks == 0) &&
-        (is_retired_log_intact(retired_log_link_) || is_retired_log_intact(latest_log_link_) ||
+        (is_retired_log_intact(is_latest_log_awaited() ? latest_log_link_ : retired_log_link_) ||
          is_retired_store_readable(retired_store_link_))) {
       spdlog::warn("retired files of path={:?} are readable again", options_.path.string());
       options_.on_damage();

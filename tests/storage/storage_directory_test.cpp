@@ -384,6 +384,26 @@ TEST_F(StorageDirectoryTest, EdgeMovesItsLatestRetiredLogBackBesideOlderDamagedO
   }
 }
 
+TEST_F(StorageDirectoryTest, EdgeMovesAnEarlierLogBackOnlyAfterTheLaterOne) {
+  const StorageDirectoryOptions options{.path = root_directory / "edge", .has_store = false};
+  const auto open_edge = [&] { return get_or_abort(open_storage_directory(process, options)); };
+  for (const char* record : {"earlier", "later"}) {
+    std::unique_ptr<StorageDirectory> directory = open_edge();
+    directory->get_log().append_record(record);
+    sync_log(directory->get_log());
+    directory.reset();
+    add_read_fault(list_files(options.path / "current/log", ".segment")[0], 0, ReadFault::kIoError);
+  }
+  EXPECT_THAT(replay_payloads(open_edge()->get_log()), IsEmpty());
+
+  clear_read_faults();
+  add_read_fault(list_files(options.path / "damaged/log-1", ".segment")[0], 0, ReadFault::kIoError);
+  EXPECT_THAT(replay_payloads(open_edge()->get_log()), IsEmpty());
+
+  clear_read_faults();
+  EXPECT_THAT(replay_payloads(open_edge()->get_log()), ElementsAre("earlier", "later"));
+}
+
 TEST_F(StorageDirectoryTest, EdgeKeepsTheRecordsOfBothLogs) {
   const StorageDirectoryOptions options{
       .path = root_directory / "edge", .has_store = false, .segment_bytes = 1};

@@ -28,7 +28,7 @@ bool EdgeQuorumCounter::add_answer(size_t edge_index, const EdgeAnswer& answer) 
   const bool has_expected_credential = expected_ids_.at(edge_index) == 0 ||
                                        std::ranges::count(expected_ids_, answer.credential_id) != 0;
   const bool has_expected_disk = expected_ids_[edge_index] == 0 ||
-                                 expected_disk_ids_[edge_index] == 0 ||
+                                 (expected_disk_ids_[edge_index] == 0 && !answer.has_retired_log) ||
                                  std::ranges::count(expected_disk_ids_, answer.disk_id) != 0;
   if (!answered_ids_.emplace(answer.credential_id, disk_id).second ||
       !((has_expected_credential && has_expected_disk) || answer.was_attached)) {

@@ -29,12 +29,14 @@ struct EdgeAnswer {
       : credential_id(sender_credential_id),
         disk_id(reply.disk_id()),
         was_attached(reply.was_attached()),
-        is_complete(reply.is_complete()) {}
+        is_complete(reply.is_complete()),
+        has_retired_log(reply.has_retired_log()) {}
 
   uint64_t credential_id;
   uint64_t disk_id;
   bool was_attached;
   bool is_complete;
+  bool has_retired_log;
 };
 
 // Counts answers of edges. A saved epoch reached a majority, so all edges together have it, and so
@@ -43,6 +45,7 @@ struct EdgeAnswer {
 // An address may lead to another edge than the one that the client used. A disk therefore counts
 // once. An edge with an unexpected credential or disk id and without the client's log counts as a
 // lost disk, and those must be no majority. Any edge may replace one whose credential is revoked.
+// A client before 0.4.1 reports no disk ids, so each disk with a retired log is unexpected.
 class EdgeQuorumCounter {
  public:
   EdgeQuorumCounter(const proto::SessionRecord& session, const RevocationSet& revocations);
