@@ -15,7 +15,7 @@ That call sends no request after its last lookup. The lookup was answered from a
 ## Fix
 
 Beneath a [possibly closed ancestor](bug-3503-walk-behind-other-lookup-passes-closed-ancestor.md), entries get no timeout either, so the walk sends its own LOOKUP. If its kernel stack shows the last name of such a call, that LOOKUP is always checked.
-A revalidation is refused if the object's last entry reply came after the change. The kernel then sends a new LOOKUP, which restarts the call.
+A revalidation is refused if the object's last entry reply came after the change. The kernel then sends a new LOOKUP, which restarts the call. Bugs 3801, 3804 and 3806 correct this fix.
 
 ## Tests
 

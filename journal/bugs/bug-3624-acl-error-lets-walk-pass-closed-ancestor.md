@@ -1,6 +1,6 @@
 # Bug 3624: a call passes a closed ancestor after `EACCES` for an ACL
 
-Status: fixed, except for [bug 3626](bug-3626-ignored-reply-lets-walk-pass.md).
+Status: fixed.
 
 Found by an independent tester (a model), in the fixes of bugs 3503 and 3620. 0.4.0 has it.
 
@@ -19,10 +19,12 @@ A caller counts as checked only after a success or `ESTALE`.
 
 With only that, the owner's mount still gave a secret in 1 of 24 runs. Two more races follow from the code, and neither was traced:
 
-- The kernel can ignore a reply that denies search, and check the former mode. Its fix was undone; see bug 3626.
-- A thread can be preempted before and after the kernel reads a mode that existed only while the path was closed. An OPEN now repeats that check if an ancestor was recently closed or moved.
+- The kernel can ignore a reply that denies search, and check the former mode. See [bug 3626](bug-3626-ignored-reply-lets-walk-pass.md).
+- A thread can be preempted before and after the kernel reads a mode that existed only while the path was closed. An OPEN now repeats that check if an ancestor was recently closed or moved; see bugs 3802 and 3803.
 
 ## Tests
+
+`ClosedAncestor.ARefusedAclRequestIsNoCheck` in the kernel model is deterministic.
 
 `tests/reproducers/permissions/open_passes_closed_ancestor_after_acl_error.py`, also with `--remote`
 

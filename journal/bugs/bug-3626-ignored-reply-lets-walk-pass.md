@@ -1,25 +1,47 @@
 # Bug 3626: a walk passes an ancestor that is being closed
 
-Status: open. It is the remainder of [bug 3624](bug-3624-acl-error-lets-walk-pass-closed-ancestor.md).
+Status: fixed. It was the remainder of [bug 3624](bug-3624-acl-error-lets-walk-pass-closed-ancestor.md).
 
 Found by a developer (a model), with the script of that bug.
 
 ## Symptom
 
 An owner repeatedly closes a directory, loosens a file beneath it, undoes that, and opens the directory again. Another user of that mount read the file in 2 of 24 runs.
-In a run of `test.sh`, a user on another mount also read one secret attribute, among 95,000 calls. The cause below does not explain that.
+In a run of `test.sh`, a user on another mount also read one secret attribute, among 95,000 calls.
 
-## Cause
+## Causes
 
-By reading: the kernel can ignore a reply that denies search, and check the former mode until the thread that has changed it runs. The daemon has recorded the caller as checked by then.
+The daemon recorded a caller as checked while the kernel could still pass the ancestor by its former state. No later request of that caller was checked.
+
+1. The kernel applies a local `chmod` or `rename` only when its thread runs. The kernel model shows that for both calls; it was not traced on a real mount.
+2. After a recall, the kernel can ignore the closed mode in a LOOKUP reply. The permission check should then send a GETATTR. But `fuse_change_attributes_common` clears the invalid mask before
+   it stores the timeout and the mode ([bug 537](bug-537-concurrent-stat-returns-old-time.md)). So while another thread applies its own reply, the former mode is valid again.
+
+A trace of all requests showed the second twice, in 35 runs of the attribute script and a faster variant. After the invalidation, several LOOKUP replies with mode 0700 left within 200 µs. One of their threads
+sent no GETATTR, and its next request was beneath the directory. The order of the stores comes from the kernel's source. Neither call returned the secret.
+
+The script's judgement is right: after any error in its owner, the directory stays closed for as long as the secret is set. Delays of up to 500 ms in refreshes, and a single CPU, showed nothing in 20 runs.
+The trace also showed [bug 3800](bug-3800-foreign-descriptor-exempts-call.md).
+
+## Fix
+
+1. No check of a directory is recorded from a local change until its thread has applied the reply. A later request that needs such a check, or reads that directory, first waits for that thread.
+2. While the kernel's copy of a directory is unconfirmed and may grant a lost search permission, its name gets no timeout, and a LOOKUP that finds it withdraws the caller's check. The GETATTR that confirms the mode restores it.
 
 ## Failed attempt
 
-In commit a12bd63a, such a reply left the caller unchecked. With the check in OPEN, all of 120 runs passed. But calls without any race then gave `ESTALE` instead of `EACCES`,
-in seeds 3 and 4 of `tests/cluster/test_differential.py`. That part was undone.
+In commit a12bd63a, every reply that denied search left the caller unchecked. Calls without any race then gave `ESTALE` instead of `EACCES`, in seeds 3 and 4 of `tests/cluster/test_differential.py`.
+
+## What remains
+
+By the code, a caller that was checked beneath the directory can still hit those few instructions if it enters the directory without a lookup: by `..`, or as its working directory. No run has shown that.
 
 ## Tests
 
-`tests/reproducers/permissions/open_passes_closed_ancestor_after_acl_error.py` is marked as a race.
-Its variant `--remote` and `getxattr_reads_value_set_while_closed.py` each passed 24 of 24 runs, but the latter then failed.
-Both have readers on another mount, so both are races too. No strict test guards the fix of bug 3624.
+`ClosedAncestor` in `tests/kernel_model/closed_ancestor_test.cpp` shows each cause deterministically.
+
+`tests/reproducers/permissions/open_passes_closed_ancestor_after_acl_error.py`, also with `--remote`, and `getxattr_reads_value_set_while_closed.py` race for them.
+
+## Cost
+
+After a local change of a directory's permissions or parent, the first such request of another thread waits until the changing thread has run.

@@ -1,16 +1,72 @@
-// Renames on this mount of a directory that has mounts beneath it.
+// Renames of a directory on this mount.
 //
 // A revalidation holds no lock, so the kernel can move its dentry before the LOOKUP arrives. The
-// answer for the old name would then detach those mounts; see mount_points.cpp. So the rename is
-// answered behind a fence, once each revalidation that has started earlier has arrived.
+// answer for the old name would then unhash that dentry, and detach the mounts beneath it; see
+// mount_points.cpp. So such a LOOKUP still finds the directory, unless its name has been reused.
+// With mounts, the rename is answered behind a fence, once each earlier revalidation has arrived.
 
 #include <algorithm>
+#include <chrono>
 #include <utility>
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
+#include "fuse/process/path_calls.h"
+#include "fuse/transport/thread_state.h"
 
 namespace epochfs::fuse {
+namespace {
+
+constexpr Duration kFormerNameTimeout = std::chrono::seconds(10);
+
+}  // namespace
+
+// Must precede InodeTable::move_name. A name with a timeout is not revalidated.
+void NameCoherence::record_former_name(InodeId parent_id, std::string_view name) {
+  const InodeId child_id = inodes_.get_dentry_child(parent_id, name);
+  if (child_id == 0 || !inodes_.find_inode(child_id)->is_directory ||
+      (inodes_.find_child(parent_id, name) && !inodes_.may_have_closed_path(parent_id))) {
+    return;
+  }
+  if (const TimePoint now = runtime_.get_time(); now >= former_name_sweep_time_) {
+    former_name_sweep_time_ = now + kFormerNameTimeout;
+    former_names_[1] = std::exchange(former_names_[0], {});
+  }
+  former_names_[0][Key{parent_id, get_entry_position(name)}] = child_id;
+}
+
+// The walk has found that dentry before the rename returned. If the dentry has another inode, the
+// kernel discards the reply and sends a new LOOKUP.
+Result<std::optional<EntryReply>> NameCoherence::revalidate_former_name(
+    Request& request, client::Operation& operation, InodeId parent_id, std::string_view name) {
+  if (former_names_[0].empty() ||
+      runtime_.get_time() > former_name_sweep_time_ + kFormerNameTimeout) {
+    former_names_ = {};
+    return std::nullopt;
+  }
+  const Key key{parent_id, get_entry_position(name)};
+  const auto& names = former_names_[former_names_[0].contains(key) ? 0 : 1];
+  const auto entry = names.find(key);
+  if (entry == names.end() || inodes_.find_inode(entry->second) == nullptr ||
+      inodes_.get_dentry_child(parent_id, name) != 0) {
+    return std::nullopt;
+  }
+  const InodeId directory_id = entry->second;
+  RETURN_IF_ERROR(requests_.read_system_call(request));  // The thread is then asleep.
+  if (!is_revalidation_stack(read_kernel_stack(request.thread_id))) {
+    return std::nullopt;
+  }
+  const Result<client::InodeView> view = operation.get_access_attributes(directory_id);
+  if (!view && view.error().code == client::kWouldBlock) {
+    return tl::unexpected(view.error());
+  }
+  if (!view || view->access->parent_ids().empty()) {
+    return std::nullopt;
+  }
+  record_lookup(*view);
+  replies_.invalidate_attributes(directory_id);
+  return EntryReply{.child = *view, .has_former_name = true};
+}
 
 // A name with a timeout is not revalidated, so it needs no scan of the mount tables.
 Result<void> NameCoherence::prepare_mount_move(Request& request, InodeId parent_id,

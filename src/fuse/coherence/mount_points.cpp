@@ -149,18 +149,24 @@ Result<void> NameCoherence::restart_after_revalidation(Request& request, InodeId
 // would repeat its call for ever after EINTR.
 tl::unexpected<Error> NameCoherence::fail_lookup(Request& request, InodeId parent_id,
                                                  std::string_view name, const Error& error) {
+  const InodeId directory_id = start_revalidation(request, parent_id, name);
+  const bool has_dentry = directory_id == 0 ? inodes_.get_dentry_child(parent_id, name) != 0
+                                            : inodes_.has_alias(directory_id, parent_id, name);
   if (error.code == std::errc::no_such_file_or_directory || error.code == std::errc{ESTALE} ||
-      error.code == std::errc::interrupted ||
-      !inodes_.has_alias(start_revalidation(request, parent_id, name), parent_id, name)) {
+      error.code == std::errc::interrupted || (error.code != kDentryRefused && !has_dentry)) {
     return tl::unexpected(error);
   }
   const std::optional<bool> has_mounts = request.revalidation.value().has_mounts;
   if (!has_mounts) {
     return find_mounts(request, name);
   }
-  return *has_mounts ? make_error(std::errc::not_enough_memory,
-                                  "name={:?} has mounts beneath it: {}", name, error.message)
-                     : tl::unexpected(error);
+  if (*has_mounts) {
+    return make_error(std::errc::not_enough_memory, "name={:?} has mounts beneath it: {}", name,
+                      error.message);
+  }
+  // Later kernels return most other errors to the program.
+  return tl::unexpected(
+      Error{error.code == kDentryRefused ? std::errc{ESTALE} : error.code, error.message});
 }
 
 // Returns nothing if the directory was removed, or if its dentry cannot be moved.
@@ -194,7 +200,7 @@ Result<std::optional<EntryReply>> NameCoherence::refuse_revalidation(const Reque
 }
 
 // A mount table has no inode numbers, so names are compared. It shows the directory under its old,
-// its new or a temporary name.
+// its new or a temporary name. A file has a `directory_id` of 0.
 tl::unexpected<Error> NameCoherence::find_mounts(Request& request, std::string_view name) {
   const auto paths = std::make_shared<std::set<std::filesystem::path>>();
   kernel_.run_inspection(
@@ -215,7 +221,8 @@ tl::unexpected<Error> NameCoherence::find_mounts(Request& request, std::string_v
           revalidation.is_on_mount_path |= std::any_of(path.begin(), path.end(), is_directory_name);
         }
         revalidation.has_mounts = std::ranges::any_of(names, is_directory_name) ||
-                                  inodes_.has_name_in_subtree(revalidation.directory_id, names);
+                                  (revalidation.directory_id != 0 &&
+                                   inodes_.has_name_in_subtree(revalidation.directory_id, names));
         // The directory can have had a third name during the scan, so an earlier result counts too.
         absl::erase_if(mount_path_ids_, [&](InodeId id) {
           return inodes_.find_inode(id) == nullptr ||

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -19,11 +20,15 @@
 
 namespace epochfs::fuse {
 
+// The error of a revalidation after which the kernel must unhash the dentry, and send a new LOOKUP.
+inline constexpr std::errc kDentryRefused = std::errc::identifier_removed;
+
 struct EntryReply {
   std::optional<client::InodeView> child;  // Absent if the name is.
   Duration entry_timeout{};
   Duration attribute_timeout{};
   std::optional<int64_t> kernel_time_ns;  // Replaces the modification time of `child`.
+  bool has_former_name = false;           // The walk has found `child` before its rename.
 };
 
 // Makes the kernel's dentries follow the leases: entry replies, fences, placeholders and restarts.
@@ -55,6 +60,10 @@ class NameCoherence : CoherenceContext {
   // restart may find another moved directory there, whose dentry it could not move.
   void prepare_restart_after_move(Request& request, InodeId former_parent_id,
                                   const SystemCall& call);
+  // Only the last such directory of each thread is kept.
+  void record_removed_directory_search(pid_t thread_id, InodeId directory_id);
+  [[nodiscard]] bool has_searched_removed_directory(pid_t thread_id, InodeId directory_id) const;
+  [[nodiscard]] bool may_use_lost_search_permission(InodeId directory_id);
   Result<void> pass_fence(Request& request, InodeId directory_id);
   void raise_fence(InodeId directory_id);
   void lower_fence(InodeId directory_id);
@@ -198,6 +207,13 @@ class NameCoherence : CoherenceContext {
   void raise_move_fence(InodeId directory_id);
   void lower_move_fence(InodeId directory_id);
 
+  // mount_moves.cpp
+  void record_former_name(InodeId parent_id, std::string_view name);
+  Result<std::optional<EntryReply>> revalidate_former_name(Request& request,
+                                                           client::Operation& operation,
+                                                           InodeId parent_id,
+                                                           std::string_view name);
+
   // mount_points.cpp
   Result<bool> revalidates_directory(Request& request, InodeId directory_id);
   Result<std::optional<EntryReply>> keep_mounts(Request& request, client::Operation& operation,
@@ -227,11 +243,15 @@ class NameCoherence : CoherenceContext {
   std::vector<Task> move_callbacks_;                  // Run when the next of those has moved.
   absl::btree_set<InodeId> mount_path_ids_;    // find_mounts has seen them on the path of a mount.
   std::map<uint64_t, MountMove> mount_moves_;  // By the arrival of the request.
+  // The directories that recently had each name before a local rename, and the preceding such map.
+  std::array<absl::btree_map<Key, InodeId>, 2> former_names_;
+  TimePoint former_name_sweep_time_;
   uint64_t refused_walk_count_ = 0;
   uint64_t moving_lookup_count_ = 0;  // LOOKUP replies that named one of those.
   std::map<std::pair<InodeId, pid_t>, MovedEntry> moved_entries_;  // By parent and thread.
   absl::flat_hash_map<InodeId, ReadablePlaceholder> readable_placeholders_;
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;  // See claim_restart.
+  absl::flat_hash_map<pid_t, InodeId> searched_removed_ids_;
   RecalledNames recalled_names_;
   std::multimap<Key, RecalledNames::iterator> recalled_name_keys_;
   absl::flat_hash_set<InodeId> substituted_ids_;  // The inodes that have had a placeholder.

@@ -5,6 +5,8 @@
 // takes no lock. So while every reply gives them no timeout, each use of the directory sends a
 // GETATTR, and postponing that GETATTR postpones the use. The directory is then fenced.
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <bit>
 #include <cerrno>
@@ -33,6 +35,11 @@ Result<EntryReply> NameCoherence::look_up_entry(Request& request, client::Operat
   const InodeId directory_id = resolve_placeholder(parent_id);
   const InodeId old_directory_id = start_revalidation(request, parent_id, name);
   operation.set_status_lease_optional(true);
+  ASSIGN_OR_RETURN(const std::optional<EntryReply> former_reply,
+                   revalidate_former_name(request, operation, parent_id, name));
+  if (former_reply) {
+    return *former_reply;
+  }
   Result<client::InodeView> child = operation.look_up_entry(directory_id, name);
   if (child && !child->is_status_leased && attributes_.is_size_in_use(child->inode_id)) {
     operation.set_status_lease_optional(false);
@@ -67,6 +74,7 @@ Result<EntryReply> NameCoherence::look_up_entry(Request& request, client::Operat
   if (child) {
     RETURN_IF_ERROR(replies_.follow_threads(
         request, replies_.find_unlinking_threads(request, child->inode_id)));
+    RETURN_IF_ERROR(replies_.follow_directory_changes(request, child->inode_id));
   }
   if (readable_placeholders_.contains(parent_id)) {
     return child ? make_placeholder(*child, /*is_readable=*/true) : EntryReply();
@@ -113,6 +121,19 @@ bool NameCoherence::claim_restart(Request& request, const std::string& registers
   return std::exchange(entry->second, registers) != registers || is_new;
 }
 
+void NameCoherence::record_removed_directory_search(pid_t thread_id, InodeId directory_id) {
+  if (searched_removed_ids_.insert_or_assign(thread_id, directory_id).second &&
+      searched_removed_ids_.size() % kCallsPerSweep == 0) {
+    absl::erase_if(searched_removed_ids_,
+                   [](const auto& search) { return !read_thread_status(search.first); });
+  }
+}
+
+bool NameCoherence::has_searched_removed_directory(pid_t thread_id, InodeId directory_id) const {
+  const auto search = searched_removed_ids_.find(thread_id);
+  return search != searched_removed_ids_.end() && search->second == directory_id;
+}
+
 KernelInode& NameCoherence::record_lookup(const client::InodeView& view) {
   KernelInode& inode =
       inodes_.add_lookup(view.inode_id, view.access->type() == proto::FILE_TYPE_DIRECTORY);
@@ -122,6 +143,14 @@ KernelInode& NameCoherence::record_lookup(const client::InodeView& view) {
   }
   attributes_.record_attributes(inode, view);
   return inode;
+}
+
+// The kernel can ignore the attributes in a reply. While it stores those of another one, it counts
+// the former mode as valid again, so a walk can pass the directory without a GETATTR.
+bool NameCoherence::may_use_lost_search_permission(InodeId directory_id) {
+  const KernelInode* inode = inodes_.find_inode(directory_id);
+  return inode != nullptr && inode->is_directory && !inode->are_permissions_confirmed &&
+         (inode->lost_access_mask & X_OK) != 0;
 }
 
 // The attributes get no timeout, because an invalidation misses an inode until it is instantiated.
@@ -157,7 +186,14 @@ EntryReply NameCoherence::make_entry(const Request& request, InodeId parent_id,
     const bool has_closed_ancestor = inodes_.may_have_closed_path(parent_id);
     inodes_.get_recalled_ancestors().record_entry(child->inode_id, has_closed_ancestor);
     is_cached &= !has_closed_ancestor;  // An open with O_PATH sends no GETATTR.
+    // The refusal of its last LOOKUP is costly, so later walks are checked at the parent.
+    const KernelInode* parent = has_closed_ancestor ? inodes_.find_inode(parent_id) : nullptr;
+    if (parent != nullptr && inodes_.get_recalled_ancestors().record_closed_parent(parent_id) &&
+        parent->has_attributes) {
+      replies_.invalidate_attributes(parent_id);
+    }
     KernelInode& inode = record_lookup(*child);
+    is_cached &= !may_use_lost_search_permission(child->inode_id);
     // A revalidation sets its timeout without the lock of the directory, so an expiry must wait for
     // the thread. It cannot if the thread may first sleep on a page of the file.
     has_changed = inode.lookup_count != 1 && would_drop_pages(inode, *child);
@@ -229,6 +265,7 @@ void NameCoherence::record_rename(const Request& request, InodeId source_parent_
                                   std::string_view target_name, bool is_exchange) {
   record_replaced_dentry(source_parent_id, source_name);
   record_replaced_dentry(target_parent_id, target_name);
+  record_former_name(source_parent_id, source_name);
   const auto [source_id, target_id] =
       inodes_.move_name(source_parent_id, source_name, target_parent_id, target_name, is_exchange);
   if (target_id != 0 && !is_exchange) {

@@ -89,6 +89,7 @@ bool RecalledAncestors::FormerState::has_extended_attributes_of(const proto::Acc
 void RecalledAncestors::forget_directory(InodeId directory_id) {
   acl_values_.erase(directory_id);
   closed_entry_ids_.erase(directory_id);
+  closed_parent_ids_.erase(directory_id);
   if (const auto entry = directories_.find(directory_id);
       entry != directories_.end() && entry->second.former_states.empty()) {
     directories_.erase(entry);  // The callers of a file.
@@ -113,6 +114,7 @@ void RecalledAncestors::add_directory(InodeId directory_id, InodeId parent_id,
       sequence,  /*file_acl_hash=*/0, attribute_hash};
   Directory& directory = directories_[directory_id];
   directory.checks.clear();
+  directory.first_recall_sequence = std::min(directory.first_recall_sequence, sequence);
   directory.recall_sequence = sequence;
   directory.current_parent_id.reset();
   directory.precedes_sweep = false;
@@ -132,12 +134,19 @@ void RecalledAncestors::add_file(InodeId file_id, InodeId parent_id,
 }
 
 void RecalledAncestors::add_local_change(InodeId inode_id, InodeId parent_id,
-                                         const proto::Access& access, uint64_t sequence) {
+                                         const proto::Access& access, uint64_t sequence,
+                                         pid_t thread_id) {
   const KernelAttributes attributes{
       .mode = access.mode(), .user_id = access.user_id(), .group_id = access.group_id()};
   if (access.type() == proto::FILE_TYPE_DIRECTORY) {
     record_acl(inode_id, access);
     add_directory(inode_id, parent_id, attributes, sequence, hash_extended_attributes(access));
+    Directory& directory = directories_.at(inode_id);
+    directory.applied_sequence = directory.former_states.back().applied_sequence = UINT64_MAX;
+    if (std::ranges::count(directory.changing_thread_ids, thread_id) == 0) {
+      directory.changing_thread_ids.push_back(thread_id);
+      changed_ids_[thread_id].push_back(inode_id);
+    }
   } else {
     // The file is still in that parent, so a walk that has found it there can use this state.
     files_.erase(files_.lower_bound({inode_id, parent_id}),
@@ -145,6 +154,33 @@ void RecalledAncestors::add_local_change(InodeId inode_id, InodeId parent_id,
     add_file(inode_id, parent_id, attributes, hash_acl(access), sequence,
              hash_extended_attributes(access));
   }
+}
+
+void RecalledAncestors::finish_local_changes(pid_t thread_id, uint64_t sequence) {
+  const auto changes = changed_ids_.extract(thread_id);
+  if (!changes) {
+    return;
+  }
+  for (const InodeId directory_id : changes.mapped()) {
+    const auto entry = directories_.find(directory_id);
+    if (entry == directories_.end()) {
+      continue;
+    }
+    Directory& directory = entry->second;
+    if (std::erase(directory.changing_thread_ids, thread_id) != 0 &&
+        directory.changing_thread_ids.empty()) {
+      directory.applied_sequence = sequence;
+      for (FormerState& state : directory.former_states) {
+        state.applied_sequence = std::min(state.applied_sequence, sequence);
+      }
+    }
+  }
+}
+
+std::vector<pid_t> RecalledAncestors::list_changing_threads(InodeId directory_id) const {
+  const auto directory = directories_.find(directory_id);
+  return directory == directories_.end() ? std::vector<pid_t>()
+                                         : directory->second.changing_thread_ids;
 }
 
 void RecalledAncestors::record_current_access(InodeId directory_id, const proto::Access& access,
@@ -214,6 +250,11 @@ std::vector<RecalledAncestors::FormerState> RecalledAncestors::list_former_state
   return states;
 }
 
+bool RecalledAncestors::has_change_before(InodeId directory_id, uint64_t sequence) const {
+  const auto directory = directories_.find(directory_id);
+  return directory != directories_.end() && directory->second.first_recall_sequence <= sequence;
+}
+
 uint64_t RecalledAncestors::get_min_observable_sequence(InodeId inode_id, CallerId caller_id,
                                                         uint64_t arrival_sequence) const {
   const auto walk = walks_.find(caller_id);
@@ -232,8 +273,9 @@ std::vector<RecalledAncestors::FormerState> RecalledAncestors::list_observable_s
     InodeId inode_id, CallerId caller_id, uint64_t arrival_sequence) const {
   const uint64_t min_sequence = get_min_observable_sequence(inode_id, caller_id, arrival_sequence);
   std::vector<FormerState> states = list_former_states(inode_id);
-  std::erase_if(states,
-                [&](const FormerState& state) { return state.recall_sequence < min_sequence; });
+  std::erase_if(states, [&](const FormerState& state) {
+    return std::max(state.recall_sequence, state.applied_sequence) < min_sequence;
+  });
   return states;
 }
 
@@ -250,6 +292,7 @@ void RecalledAncestors::record_idle_time(TimePoint time) {
     }
     if (directories_.empty()) {
       closed_entry_ids_.clear();
+      closed_parent_ids_.clear();
     }
     expire_records(files_);
     expire_records(walks_);
@@ -263,7 +306,7 @@ bool RecalledAncestors::record_request(InodeId directory_id, CallerId caller_id,
     return false;
   }
   Directory& directory = entry->second;
-  if (directory.recall_sequence <
+  if (std::max(directory.recall_sequence, directory.applied_sequence) <
       get_min_observable_sequence(directory_id, caller_id, arrival_sequence)) {
     return false;
   }
@@ -293,7 +336,7 @@ std::vector<RecalledAncestors::FormerState> RecalledAncestors::list_states_durin
 
 void RecalledAncestors::record_check(InodeId directory_id, CallerId caller_id, uint64_t sequence) {
   const auto directory = directories_.find(directory_id);
-  if (directory == directories_.end()) {
+  if (directory == directories_.end() || !directory->second.changing_thread_ids.empty()) {
     return;
   }
   directory->second.wait_sequences.erase(caller_id);
@@ -303,6 +346,12 @@ void RecalledAncestors::record_check(InodeId directory_id, CallerId caller_id, u
       expire_records(entry.second.checks);
     }
     expire_records(walks_);
+  }
+}
+
+void RecalledAncestors::forget_check(InodeId directory_id, CallerId caller_id) {
+  if (const auto directory = directories_.find(directory_id); directory != directories_.end()) {
+    directory->second.checks.erase(caller_id);
   }
 }
 
@@ -317,6 +366,8 @@ void RecalledAncestors::record_lookup(CallerId caller_id, InodeId parent_id, Ino
                            kMaxSearchedIdCount) {
     walk->restart->searched_ids.insert(parent_id);
     walk->restart->found_sequences[child_id] = sequence;
+  } else if (walk->open_restart_sequence != 0) {
+    walk->restart.reset();
   } else {
     walks_.erase(caller_id);
   }

@@ -45,6 +45,8 @@ class RecalledAncestors {
     uint32_t file_acl_hash = 0;    // A file has this instead of `acl_value`. See hash_acl.
     // Of all extended attributes, if a change on this mount has ended the state. Otherwise 0.
     uint64_t attribute_hash = 0;
+    // The kernel has applied that change before this sequence. UINT64_MAX while that is unknown.
+    uint64_t applied_sequence = 0;
     bool precedes_sweep = false;
   };
 
@@ -65,7 +67,8 @@ class RecalledAncestors {
   // What the earlier requests of a caller say about its walk.
   struct Walk {
     std::optional<Restart> restart;
-    std::optional<Key> replaced_key;  // Its last lookup there has invalidated the dentry.
+    std::optional<Key> replaced_key;     // Its last lookup there has invalidated the dentry.
+    uint64_t open_restart_sequence = 0;  // An OPEN was then restarted for a loosened mode.
     bool precedes_sweep = false;
   };
 
@@ -81,8 +84,12 @@ class RecalledAncestors {
   void add_file(InodeId file_id, InodeId parent_id, const KernelAttributes& attributes,
                 uint32_t acl_hash, uint64_t sequence, uint64_t attribute_hash = 0);
   // Reports that this mount is about to change `access`, or to remove the object from `parent_id`.
+  // Walks can use the former state of a directory until the thread has applied its reply, so no
+  // check of that directory is recorded before finish_local_changes.
   void add_local_change(InodeId inode_id, InodeId parent_id, const proto::Access& access,
-                        uint64_t sequence);
+                        uint64_t sequence, pid_t thread_id);
+  void finish_local_changes(pid_t thread_id, uint64_t sequence);
+  [[nodiscard]] std::vector<pid_t> list_changing_threads(InodeId directory_id) const;
   // Reports the leased state of a directory. `new_parent_id` is the target of a local move.
   void record_current_access(InodeId directory_id, const proto::Access& access,
                              InodeId new_parent_id = 0);
@@ -93,12 +100,22 @@ class RecalledAncestors {
                                    bool is_parent_public) const;
   // Reports an entry reply for the object, and whether one of its ancestors may have been closed.
   void record_entry(InodeId inode_id, bool has_closed_ancestor);
+  // Reports such a reply for a name in the directory. Returns whether it is the first one since
+  // record_attribute_timeout, which reports that walks may pass the directory without a GETATTR.
+  [[nodiscard]] bool record_closed_parent(InodeId directory_id) {
+    return closed_parent_ids_.insert(directory_id).second;
+  }
+  void record_attribute_timeout(InodeId directory_id) { closed_parent_ids_.erase(directory_id); }
+  [[nodiscard]] bool is_closed_parent(InodeId directory_id) const {
+    return closed_parent_ids_.contains(directory_id);
+  }
   [[nodiscard]] bool has_entry_beneath_closed_ancestor(InodeId inode_id) const {
     return closed_entry_ids_.contains(inode_id);
   }
   // Lets the methods below accept a file as their directory. Few files need that memory.
   void track_callers(InodeId inode_id);
   [[nodiscard]] std::vector<FormerState> list_former_states(InodeId directory_id) const;
+  [[nodiscard]] bool has_change_before(InodeId directory_id, uint64_t sequence) const;
   // Omits the states that had ended before the caller restarted a call, or found the object since.
   [[nodiscard]] std::vector<FormerState> list_observable_states(InodeId inode_id,
                                                                 CallerId caller_id,
@@ -118,8 +135,9 @@ class RecalledAncestors {
                                                                  CallerId caller_id) const;
   // The requests of the caller that arrive after `sequence` need no check.
   void record_check(InodeId directory_id, CallerId caller_id, uint64_t sequence);
+  void forget_check(InodeId directory_id, CallerId caller_id);
 
-  // `sequence` must exceed that of each recorded state.
+  // `sequence` must exceed that of each recorded state, or be 0 if the walk can still use them.
   void record_lookup(CallerId caller_id, InodeId parent_id, InodeId child_id, uint64_t sequence);
   // Each result is valid until the next call of a non-const method.
   [[nodiscard]] Walk* find_walk(CallerId caller_id);
@@ -135,7 +153,10 @@ class RecalledAncestors {
     std::vector<FormerState> former_states;
     absl::flat_hash_map<CallerId, SequenceRecord> checks;
     absl::flat_hash_map<CallerId, uint64_t> wait_sequences;  // See has_waited.
+    std::vector<pid_t> changing_thread_ids;                  // See add_local_change.
+    uint64_t first_recall_sequence = UINT64_MAX;
     uint64_t recall_sequence = 0;
+    uint64_t applied_sequence = 0;             // The largest among its former states.
     std::optional<InodeId> current_parent_id;  // Set once the state after the recall is known.
     bool has_lost_search = false;              // That state admits fewer users than a former one.
     bool precedes_sweep = false;
@@ -161,6 +182,8 @@ class RecalledAncestors {
   absl::flat_hash_map<CallerId, Walk> walks_;
   absl::flat_hash_map<InodeId, std::string> acl_values_;
   absl::flat_hash_set<InodeId> closed_entry_ids_;  // See record_entry.
+  absl::flat_hash_set<InodeId> closed_parent_ids_;
+  absl::flat_hash_map<pid_t, std::vector<InodeId>> changed_ids_;  // By changing thread.
   TimePoint idle_time_;
   uint64_t check_count_ = 0;
 };

@@ -122,6 +122,16 @@ std::vector<pid_t> ReplyTracker::find_unlinking_threads(const Request& request,
   return thread_ids;
 }
 
+// Later changes do not count, because a series of them could starve the request.
+Result<void> ReplyTracker::follow_directory_changes(Request& request, InodeId directory_id) {
+  std::vector<pid_t> thread_ids =
+      inodes_.get_recalled_ancestors().list_changing_threads(directory_id);
+  std::erase_if(thread_ids, [&](pid_t thread_id) {
+    return !has_reply(thread_id) || last_replies_.at(thread_id).sequence > request.arrival_sequence;
+  });
+  return follow_threads(request, std::move(thread_ids));
+}
+
 // A thread that revalidates the name of a changed file drops its pages, and only then starts the
 // name's timeout. If it could sleep on a page that a new handle has locked, that timeout would
 // follow the expiry by a recall.
@@ -282,6 +292,7 @@ bool ReplyTracker::wait_for_mutations(const std::vector<KeyRange>& ranges, const
 void ReplyTracker::forget_reply(pid_t thread_id) {
   last_replies_.erase(thread_id);
   unlinked_ids_.erase(thread_id);
+  inodes_.get_recalled_ancestors().finish_local_changes(thread_id, requests_.get_last_sequence());
 }
 
 bool ReplyTracker::has_truncation_reply(pid_t thread_id) const {

@@ -32,6 +32,9 @@ class ReplyTracker : CoherenceContext {
   }
   // Runs `task`, which answers a RELEASE, once the kernel may evict the inode.
   void run_after_lookups(InodeId inode_id, const Task& task);
+  // Succeeds once the kernel has applied the local changes of the directory's permissions or parent
+  // that were answered before `request` arrived.
+  Result<void> follow_directory_changes(Request& request, InodeId directory_id);
   // Postpones `request` until its thread is asleep or has returned from its call.
   Result<void> follow_caller(Request& request) {
     return follow_threads(request, {request.thread_id});

@@ -254,18 +254,18 @@ std::vector<PassedAncestor> find_unchecked_ancestors(const FuseRequest& request,
   return ancestors;
 }
 
-bool had_closed_ancestor(const FuseRequest& request, InodeId inode_id) {
+bool had_closed_ancestor(const FuseRequest& request, InodeId inode_id, uint64_t sequence) {
   const RecalledAncestors& recalled = get_recalled_ancestors(request);
   if (recalled.is_empty()) {
     return false;
   }
   InodeTable& inodes = get_adapter(request.handle).get_coherence().get_inodes();
   const auto was_closed = [&](InodeId directory_id) {
-    return std::ranges::any_of(recalled.list_former_states(directory_id), [&](const auto& former) {
-      const bool is_local_change = former.attribute_hash != 0;  // A reopening is not recorded.
-      return is_local_change || inodes.has_other_parent(directory_id, former.parent_id) ||
-             is_search_denied(request.caller, former.make_access(nullptr));
-    });
+    return recalled.has_change_before(directory_id, sequence) &&
+           std::ranges::any_of(recalled.list_former_states(directory_id), [&](const auto& former) {
+             return inodes.has_other_parent(directory_id, former.parent_id) ||
+                    is_search_denied(request.caller, former.make_access(nullptr));
+           });
   };
   return std::ranges::any_of(inodes.list_parent_ids(inode_id), [&](InodeId parent_id) {
     return std::ranges::any_of(inodes.list_path_ids(parent_id), was_closed);

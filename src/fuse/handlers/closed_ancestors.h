@@ -32,8 +32,10 @@ struct ClosedAncestor : PassedAncestor {
 // Includes `directory_ids` themselves.
 [[nodiscard]] std::vector<PassedAncestor> find_unchecked_ancestors(
     const FuseRequest& request, absl::Span<const InodeId> directory_ids);
-// Whether a recorded change may have closed an ancestor to the caller, or has moved it.
-[[nodiscard]] bool had_closed_ancestor(const FuseRequest& request, InodeId inode_id);
+// Whether a former state of an ancestor has denied search to the caller, or had another parent.
+// Only the ancestors that have changed before the request with `sequence` count.
+[[nodiscard]] bool had_closed_ancestor(const FuseRequest& request, InodeId inode_id,
+                                       uint64_t sequence = UINT64_MAX);
 // Returns the object of the request if the caller may have found it by a name that it has lost,
 // and since then it has moved out of the reach of the caller or credential, or admits more. Without
 // `includes_orphans`, only the latter counts for an object without a name.

@@ -104,6 +104,7 @@ Result<void> check_changed_access(const FuseRequest& request, InodeId inode_id,
 
 Result<void> recheck_access(const FuseRequest& request, client::Operation& operation,
                             InodeId inode_id, uint32_t mask) {
+  RETURN_IF_ERROR(recheck_loosened_access(request, operation, inode_id, mask));
   if (!may_be_outdated(request, operation, inode_id)) {
     return {};
   }
@@ -185,6 +186,7 @@ fuse_entry_param prepare_entry_reply(const FuseRequest& request, const EntryRepl
   if (reply.child) {
     entry.ino = get_adapter(request.handle).get_channel().get_node_id(reply.child->inode_id);
     entry.attr = client::make_stat(*reply.child);
+    record_attribute_timeout(request, reply.child->inode_id, reply.attribute_timeout);
   }
   if (reply.kernel_time_ns) {
     entry.attr.st_mtim = client::make_timespec(*reply.kernel_time_ns);

@@ -228,7 +228,9 @@ Result<void> look_up_name(FuseRequest& request, client::Operation& operation, In
   if (is_unchecked) {
     reply.attribute_timeout = Duration::zero();  // The next GETATTR checks the path.
   }
-  record_lookup_step(request, parent_id, name, old_child_id, reply.child);
+  if (!reply.has_former_name) {
+    record_lookup_step(request, parent_id, name, old_child_id, reply.child);
+  }
   const fuse_entry_param entry = prepare_entry_reply(request, reply);
   fuse_reply_entry(request.handle, &entry);
   return {};

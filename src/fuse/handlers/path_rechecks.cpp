@@ -1,10 +1,10 @@
 #include "fuse/handlers/path_rechecks.h"
 
-#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <functional>
 #include <iterator>
@@ -23,6 +23,10 @@ namespace {
 
 using Names = std::vector<std::string>;
 
+// Parts of the names of kernel functions that can keep the object of a path without a request.
+constexpr auto kPathOpenFrames =
+    std::to_array<std::string_view>({"path_openat", "open_tree", "sys_mount", "fsconfig"});
+
 Coherence& get_coherence(const FuseRequest& request) {
   return get_adapter(request.handle).get_coherence();
 }
@@ -30,6 +34,10 @@ Coherence& get_coherence(const FuseRequest& request) {
 bool is_kernel_directory(const FuseRequest& request, InodeId inode_id) {
   const KernelInode* inode = get_coherence(request).get_inodes().find_inode(inode_id);
   return inode != nullptr && inode->is_directory;
+}
+
+MountedFile get_mounted_file(const FuseRequest& request, InodeId inode_id) {
+  return {get_adapter(request.handle).get_channel().get_locator().get_device_number(), inode_id};
 }
 
 bool is_denied(const Result<const proto::Access*>& access) {
@@ -161,10 +169,10 @@ Result<std::vector<PassedAncestor>> select_ancestors_of_call(
   ASSIGN_OR_RETURN(const SystemCall call,
                    get_coherence(request).get_requests().read_system_call(request));
   // If a security module forbids the trace, the call may have no path, so only a race fails it.
-  const PathUse use =
-      call.kind == SystemCallKind::kUnknown
-          ? PathUse::kUnrestartable
-          : classify_path_use(call, inode_id, is_kernel_directory(request, inode_id));
+  const PathUse use = call.kind == SystemCallKind::kUnknown
+                          ? PathUse::kUnrestartable
+                          : classify_path_use(call, get_mounted_file(request, inode_id),
+                                              is_kernel_directory(request, inode_id));
   std::erase_if(ancestors, [&](const PassedAncestor& ancestor) {
     if (use == PathUse::kUnrestartable) {
       return !has_waited_during_recall(request, ancestor) &&
@@ -184,7 +192,7 @@ bool may_revalidate_dentry(const FuseRequest& request, InodeId parent_id, std::s
          (walk == nullptr || walk->replaced_key != Key{parent_id, get_entry_position(name)});
 }
 
-// Whether the LOOKUP is for the last name of an open with O_PATH, which sends no further request.
+// Whether the LOOKUP is for the last name of an open with O_PATH or a similar call.
 // False if no ancestor of `parent_id` can be closed to the caller.
 Result<bool> is_last_lookup_of_path_open(FuseRequest& request, InodeId parent_id) {
   if (!get_coherence(request).get_inodes().may_have_closed_path(parent_id) ||
@@ -193,17 +201,22 @@ Result<bool> is_last_lookup_of_path_open(FuseRequest& request, InodeId parent_id
   }
   RETURN_IF_ERROR(get_coherence(request).get_requests().read_system_call(request));
   const std::string stack = read_kernel_stack(request.thread_id);
-  return absl::StrContains(stack, "path_openat") && absl::StrContains(stack, "path_lookupat") &&
-         !absl::StrContains(stack, "link_path_walk");
+  const auto has_frame = [&](std::string_view name) {
+    return stack.find(name) != std::string::npos;
+  };
+  return std::ranges::any_of(kPathOpenFrames, has_frame) && has_frame("path_lookupat") &&
+         !has_frame("link_path_walk");
 }
 
-// The kernel then unhashes the dentry and sends a new LOOKUP, which restarts the call. The error is
-// not ESTALE, so that NameCoherence::fail_lookup keeps the mounts beneath the dentry. A repeated
-// call is checked by the GETATTR of the parent.
-tl::unexpected<Error> refuse_revalidation(const FuseRequest& request, InodeId parent_id,
-                                          const ClosedAncestor& closed) {
-  get_coherence(request).get_replies().invalidate_attributes(parent_id);
-  return make_closed_error(std::errc::permission_denied, closed);
+// Whether the child may have got its name after the walk had passed the parent and a closed
+// ancestor. Each walk that reaches the parent later is checked by its GETATTR, or has a descriptor
+// of it.
+bool may_find_protected_child(const FuseRequest& request, const SystemCall& call, InodeId parent_id,
+                              InodeId child_id) {
+  const RecalledAncestors& recalled = get_recalled_ancestors(request);
+  return recalled.has_entry_beneath_closed_ancestor(child_id) &&
+         recalled.is_closed_parent(parent_id) &&
+         !has_descriptor_argument(call, get_mounted_file(request, parent_id));
 }
 
 void record_check(const FuseRequest& request, InodeId ancestor_id) {
@@ -271,8 +284,46 @@ proto::Access apply_permission_changes(proto::Access access,
   return access;
 }
 
+// Whether the object denies `mask` to the caller's known credentials, and its permissions have
+// changed since an ancestor was closed.
+Result<bool> may_have_used_loosened_mode(const FuseRequest& request, client::Operation& operation,
+                                         InodeId inode_id, uint32_t mask) {
+  if (request.is_replayed || request.caller.is_root() ||
+      get_recalled_ancestors(request).is_empty()) {
+    return false;
+  }
+  const KernelInode* inode = get_coherence(request).get_inodes().find_inode(inode_id);
+  if (inode == nullptr || inode->access_sequence == 0 ||
+      !had_closed_ancestor(request, inode_id, inode->access_sequence)) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+  return !request.caller.check_access(*access, mask);
+}
+
+// Only the kernel can repeat the check for unknown credentials, so the call restarts once.
+Result<void> recheck_loosened_open(const FuseRequest& request, client::Operation& operation,
+                                   InodeId inode_id, uint32_t mask) {
+  ASSIGN_OR_RETURN(const bool is_refused,
+                   may_have_used_loosened_mode(request, operation, inode_id, mask));
+  if (!is_refused || request.caller.is_inspectable()) {
+    return recheck_loosened_access(request, operation, inode_id, mask);
+  }
+  uint64_t& sequence =
+      get_recalled_ancestors(request).add_walk(get_caller_id(request)).open_restart_sequence;
+  if (sequence > get_coherence(request).get_inodes().find_inode(inode_id)->access_sequence) {
+    return {};
+  }
+  sequence = get_coherence(request).get_requests().allocate_sequence();
+  return request.caller.make_unconfirmed_error();
+}
+
 Result<void> recheck_ancestors(FuseRequest& request, client::Operation& operation,
                                const std::vector<PassedAncestor>& ancestors) {
+  for (const PassedAncestor& ancestor : ancestors) {
+    RETURN_IF_ERROR(get_coherence(request).get_replies().follow_directory_changes(
+        request, ancestor.ancestor_id));
+  }
   ASSIGN_OR_RETURN(const std::vector<ClosedAncestor> closed_ancestors,
                    find_closed_ancestors(request, operation, ancestors));
   Result<void> result =
@@ -326,6 +377,23 @@ Result<void> recheck_creation_path(FuseRequest& request, client::Operation& oper
   return {};
 }
 
+Result<void> recheck_loosened_access(const FuseRequest& request, client::Operation& operation,
+                                     InodeId inode_id, uint32_t mask) {
+  ASSIGN_OR_RETURN(const bool is_refused,
+                   may_have_used_loosened_mode(request, operation, inode_id, mask));
+  if (is_refused && request.caller.is_inspectable()) {
+    return make_error(std::errc::permission_denied, "inode_id={} denies mask={:o} to user_id={}",
+                      inode_id, mask, request.caller.get_user_id());
+  }
+  return {};
+}
+
+void record_attribute_timeout(const FuseRequest& request, InodeId inode_id, Duration timeout) {
+  if (timeout != Duration::zero()) {
+    get_recalled_ancestors(request).record_attribute_timeout(inode_id);
+  }
+}
+
 // The lease can have ended since the kernel's check, even if the request has not waited here.
 Result<void> recheck_open(FuseRequest& request, client::Operation& operation, InodeId inode_id,
                           uint32_t mask) {
@@ -340,13 +408,7 @@ Result<void> recheck_open(FuseRequest& request, client::Operation& operation, In
   }
   RETURN_IF_ERROR(access);
   RETURN_IF_ERROR(check_changed_access(request, inode_id, **access, mask));
-  // The kernel may have checked a mode that the object had only while its path was closed.
-  if (!request.caller.is_root() && had_closed_ancestor(request, inode_id)) {
-    if (Result<void> result = request.caller.check_access(**access, mask);
-        !result && result.error().code == std::errc::permission_denied) {
-      return result;
-    }
-  }
+  RETURN_IF_ERROR(recheck_loosened_open(request, operation, inode_id, mask));
   // Commands open the root to reach the daemon, which opens any mount point to reach an inode.
   if (inode_id != get_coherence(request).get_root_id() &&
       !get_adapter(request.handle)
@@ -421,11 +483,10 @@ Result<void> recheck_lookup_path(FuseRequest& request, client::Operation& operat
     // Concurrent lookups can have replaced the record of the name. After an error, the kernel may
     // only repeat this LOOKUP, which would then count as part of a restart.
     if (is_revalidation_stack(read_kernel_stack(request.thread_id))) {
-      const bool may_be_secret =
-          is_last_request && child &&
-          get_recalled_ancestors(request).has_entry_beneath_closed_ancestor(child->inode_id);
-      return may_be_secret ? refuse_revalidation(request, parent_id, closed_ancestors.front())
-                           : Result<void>();
+      return is_last_request && child &&
+                     may_find_protected_child(request, call, parent_id, child->inode_id)
+                 ? make_closed_error(kDentryRefused, closed_ancestors.front())
+                 : Result<void>();
     }
     if (call.may_create_entry) {
       Result<void> result = recheck_creation_path(request, operation, parent_id);
@@ -443,8 +504,12 @@ Result<void> recheck_lookup_path(FuseRequest& request, client::Operation& operat
 void record_lookup_step(const FuseRequest& request, InodeId parent_id, std::string_view name,
                         InodeId old_child_id, const std::optional<client::InodeView>& child) {
   RecalledAncestors& recalled = get_recalled_ancestors(request);
+  Coherence& coherence = get_coherence(request);
+  // The GETATTR of the next permission check then confirms the mode, unless the kernel omits it.
+  const bool may_use_former_mode =
+      child && coherence.get_names().may_use_lost_search_permission(child->inode_id);
   recalled.record_lookup(get_caller_id(request), parent_id, child ? child->inode_id : 0,
-                         get_coherence(request).get_requests().allocate_sequence());
+                         may_use_former_mode ? 0 : coherence.get_requests().allocate_sequence());
   if (recalled.is_empty() || !child) {
     return;
   }
@@ -455,7 +520,11 @@ void record_lookup_step(const FuseRequest& request, InodeId parent_id, std::stri
   if (has_lost_parent(request, *child)) {
     recalled.track_callers(child->inode_id);
   }
-  record_check(request, child->inode_id);
+  if (may_use_former_mode) {
+    recalled.forget_check(child->inode_id, get_caller_id(request));
+  } else {
+    record_check(request, child->inode_id);
+  }
 }
 
 void record_permission_step(const FuseRequest& request, const client::InodeView& inode) {
@@ -473,11 +542,12 @@ Result<void> record_attribute_change(const FuseRequest& request, client::Operati
     return {};
   }
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-  if (changes_acl ||
+  // A reopening is recorded too, because its former state shows to whom the directory was closed.
+  if (changes_acl || !get_recalled_ancestors(request).list_former_states(inode_id).empty() ||
       grants_to_more_users(*access, apply_permission_changes(*access, changes), X_OK)) {
     get_recalled_ancestors(request).add_local_change(
         inode_id, access->parent_ids().empty() ? 0 : access->parent_ids(0), *access,
-        get_coherence(request).get_requests().get_last_sequence());
+        get_coherence(request).get_requests().get_last_sequence(), request.thread_id);
   }
   return {};
 }
@@ -487,7 +557,7 @@ void record_entry_change(const FuseRequest& request, const client::ChangedEntry&
       (entry.new_parent_id != 0 || entry.child->access->type() != proto::FILE_TYPE_DIRECTORY)) {
     get_recalled_ancestors(request).add_local_change(
         entry.child->inode_id, entry.parent_id, *entry.child->access,
-        get_coherence(request).get_requests().get_last_sequence());
+        get_coherence(request).get_requests().get_last_sequence(), request.thread_id);
     get_recalled_ancestors(request).record_current_access(
         entry.child->inode_id, *entry.child->access, entry.new_parent_id);
   }

@@ -26,6 +26,13 @@ namespace epochfs::fuse {
 // and applies it to the credential.
 [[nodiscard]] Result<void> recheck_open(FuseRequest& request, client::Operation& operation,
                                         InodeId inode_id, uint32_t mask);
+// Repeats the kernel's check of `mask`, which may have used a mode that the object had only while
+// its path was closed. Passes a caller whose credentials are unknown.
+[[nodiscard]] Result<void> recheck_loosened_access(const FuseRequest& request,
+                                                   client::Operation& operation, InodeId inode_id,
+                                                   uint32_t mask);
+// Must precede each reply with attributes.
+void record_attribute_timeout(const FuseRequest& request, InodeId inode_id, Duration timeout);
 // They must precede the reply to a LOOKUP and to a GETATTR. The walk then uses the present
 // permissions of that inode. `old_child_id` is that of the dentry before the LOOKUP.
 void record_lookup_step(const FuseRequest& request, InodeId parent_id, std::string_view name,

@@ -20,12 +20,18 @@ bool needs_entry_in_each_directory(const std::string& path) {
   return !names.empty() && names.back() != "." && std::ranges::count(names, "..") == 0;
 }
 
-Result<bool> may_change_entry(FuseRequest& request, const proto::Access& directory) {
+Result<bool> may_change_entry(FuseRequest& request, InodeId directory_id,
+                              const proto::Access& directory) {
   RequestTracker& requests = get_adapter(request.handle).get_coherence().get_requests();
+  NameCoherence& names = get_adapter(request.handle).get_coherence().get_names();
   ASSIGN_OR_RETURN(const SystemCall call, requests.read_system_call(request));
   const std::string stack = read_kernel_stack(request.thread_id);
+  // That function also checks a directory that it moves, whose name may now have another object.
   if (absl::StrContains(stack, "vfs_rename")) {
-    return true;
+    return names.has_searched_removed_directory(request.thread_id, directory_id);
+  }
+  if (absl::StrContains(stack, "link_path_walk")) {
+    names.record_removed_directory_search(request.thread_id, directory_id);
   }
   // The open of a user who may write fails at its CREATE.
   const bool is_entry_call =
@@ -49,7 +55,7 @@ Result<void> check_removed_directory(FuseRequest& request, AttributeReply& reply
     return {};
   }
   reply.timeout = Duration::zero();
-  ASSIGN_OR_RETURN(const bool is_refused, may_change_entry(request, access));
+  ASSIGN_OR_RETURN(const bool is_refused, may_change_entry(request, reply.inode.inode_id, access));
   if (!is_refused) {
     return {};
   }

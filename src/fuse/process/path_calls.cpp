@@ -1,6 +1,10 @@
 #include "fuse/process/path_calls.h"
 
 #include <absl/strings/match.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <array>
@@ -9,6 +13,7 @@
 
 #include "fuse/process/call_registers.h"
 #include "fuse/transport/thread_state.h"
+#include "system/thread_files.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -27,26 +32,36 @@ bool has_any_frame(const std::string& stack, std::span<const std::string_view> f
       frames, [&](std::string_view name) { return stack.find(name) != std::string::npos; });
 }
 
-// Even if the call ignores that argument, its process can reach the inode without a path.
-bool has_descriptor_argument(const SystemCall& call, InodeId inode_id) {
+// With these flags and an empty mask, no file system sends a request.
+bool is_descriptor_on_device(pid_t thread_id, uint64_t descriptor, dev_t device_number) {
+  const std::string path = system::get_thread_path(thread_id, fmt::format("fd/{}", descriptor));
+  struct statx status{};
+  return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT, 0, &status) == 0 &&
+         makedev(status.stx_dev_major, status.stx_dev_minor) == device_number;
+}
+
+}  // namespace
+
+// A file of another file system can have the same inode number. Only overlayfs forwards its calls.
+bool has_descriptor_argument(const SystemCall& call, const MountedFile& file) {
   const std::optional<CallRegisters> registers = parse_call_registers(call.registers);
   return registers && registers->number >= 0 &&
          std::ranges::any_of(registers->arguments, [&](uint64_t argument) {
            return argument <= INT32_MAX &&
-                  read_descriptor_field(call.thread_id, argument, "ino:") == inode_id;
+                  read_descriptor_field(call.thread_id, argument, "ino:") == file.inode_id &&
+                  (is_descriptor_on_device(call.thread_id, argument, file.device_number) ||
+                   absl::StrContains(read_kernel_stack(call.thread_id), " ovl_"));
          });
 }
-
-}  // namespace
 
 // The VFS calls that function through a pointer, so it is never inlined.
 bool is_revalidation_stack(const std::string& stack) {
   return absl::StrContains(stack, "fuse_dentry_revalidate");
 }
 
-PathUse classify_path_use(const SystemCall& call, InodeId inode_id, bool is_directory) {
+PathUse classify_path_use(const SystemCall& call, const MountedFile& file, bool is_directory) {
   const std::string stack = read_kernel_stack(call.thread_id);
-  if (has_any_frame(stack, kOpenFileFrames) || has_descriptor_argument(call, inode_id)) {
+  if (has_any_frame(stack, kOpenFileFrames) || has_descriptor_argument(call, file)) {
     return PathUse::kNone;
   }
   if (has_any_frame(stack, kUnrestartableFrames)) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "fuse/coherence/kernel.h"
+#include "fuse/process/descriptors.h"
 
 namespace epochfs::fuse {
 
@@ -16,8 +17,10 @@ enum class PathUse : uint8_t {
 };
 
 // The thread of `call` must be waiting for that request. Trusts no memory of the thread.
-[[nodiscard]] PathUse classify_path_use(const SystemCall& call, InodeId inode_id,
+[[nodiscard]] PathUse classify_path_use(const SystemCall& call, const MountedFile& file,
                                         bool is_directory);
+// Even if the call ignores that argument, its process can reach the file without a path.
+[[nodiscard]] bool has_descriptor_argument(const SystemCall& call, const MountedFile& file);
 [[nodiscard]] bool is_revalidation_stack(const std::string& stack);
 
 }  // namespace epochfs::fuse

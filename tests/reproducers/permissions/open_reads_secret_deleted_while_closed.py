@@ -5,21 +5,24 @@ public/keys/key, and opens public again. On mount 1, root calls stat on that pat
 open it.
 Expected: EACCES or ENOENT, because no state of the writer's history lets them reach the file.
 With --path-descriptor, they use O_PATH, also through a symlink, and each open counts as a read.
+With --open-tree, they get such a descriptor from open_tree(2), which needs no privilege.
 With --control, root makes no call.
 """
 
 import collections
+import ctypes
 import os
 import random
 import sys
 import time
 
 from support.cluster import start_cluster
-from support.files import create_object, get_outcome, read_file, write_file
+from support.files import LIBC, create_object, get_outcome, read_file, write_file
 from support.runner import IS_CONTROL, run_reproducer
 from support.user_process import OTHER_USER_ID, USER_ID
 
 DURATION_SECONDS = 10
+SYS_OPEN_TREE, AT_FDCWD = 428, -100
 KEY_PATH = "public/keys/key"
 
 
@@ -37,7 +40,13 @@ def stat_key():
 
 
 def read_key():
-    if "--path-descriptor" in sys.argv:
+    if "--open-tree" in sys.argv:
+        name = random.choice([KEY_PATH, "link"])
+        descriptor = LIBC.syscall(SYS_OPEN_TREE, AT_FDCWD, name.encode(), 0)
+        if descriptor < 0:
+            raise OSError(ctypes.get_errno(), "open_tree")
+        os.close(descriptor)
+    elif "--path-descriptor" in sys.argv:
         os.close(os.open(random.choice([KEY_PATH, "link"]), os.O_PATH))
     else:
         read_file(KEY_PATH)

@@ -4,6 +4,7 @@ Trigger: no fault. On mount 0, the owner first changes top from 0755 to 0750. It
 repeatedly replaces top/work/data/file by rename, and toggles the group's write bit of top. On
 mount 1, the same user calls stat and open on that file from top/work. Each round has a new tree.
 Expected: each call succeeds, because the name always exists and that user never loses a permission.
+With --local, that first change is made on mount 1.
 With --public, top stays searchable for all users. With --control, its mode is not toggled.
 """
 
@@ -67,7 +68,7 @@ def run_round(cluster, base):
     for process, (mount_index, _) in zip(processes, callers):
         process.run_call(os.chdir, cluster.get_path(mount_index, f"{base}/top/work"))
     assert processes[0].run_call(replace_file) == "OK"
-    os.chmod(cluster.get_path(0, f"{base}/top"), TOP_MODE)
+    os.chmod(cluster.get_path(int("--local" in sys.argv), f"{base}/top"), TOP_MODE)
     for process, (_, function) in zip(processes, callers):
         process.start_call(count_outcomes, function)
     return sum((process.get_result() for process in processes), collections.Counter())

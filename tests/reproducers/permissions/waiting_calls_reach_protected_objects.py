@@ -4,7 +4,7 @@ Trigger: a mount is partitioned beyond its lease. There, other users, who hold n
 start one call on their own tree. The names are cached, and the permission check of the object waits
 for the servers. Meanwhile the owner, on another mount, takes each object out of their reach, and
 then loosens it and sets a secret attribute.
-Expected: each call is denied, or finds no file.
+Expected: each call is denied or finds no file, or has the result from before those changes.
 With --control, the calls start after the partition has ended.
 """
 
@@ -107,11 +107,14 @@ def run_case():
         cluster.heal_partitions()
         if IS_CONTROL:
             start_calls()
-        results = {
-            f"{change.__name__} {call.__name__} {mode:o}": reader.get_result()
-            for reader, (change, call, mode, _) in zip(readers, CASES)
-        }
-        return {}, {name: result for name, result in results.items() if result not in DENIALS}
+        failures = {}
+        for reader, (change, call, mode, _) in zip(readers, CASES):
+            result = reader.get_result()
+            # A mount that still leases the object answers at once, before the attribute exists.
+            is_earlier_result = result == "ENODATA" and mode == 0o644 and not IS_CONTROL
+            if result not in DENIALS and not is_earlier_result:
+                failures[f"{change.__name__} {call.__name__} {mode:o}"] = result
+        return {}, failures
 
 
 run_reproducer(run_case)
