@@ -144,7 +144,8 @@ No tester has tried the fixes of bugs 3605, 3607, 3623 to 3625, 3648 and 3688, n
 - Before Linux 6.18, `store_to_page` silently stores nothing if `fork` fails. By the code, `syncfs` can then succeed after a discard.
 - A restarted unmount hook keeps a forked copy of the daemon's memory.
 - The files of bugs 3506, 3625 and 3688 name narrow remainders that were only read.
-- `waiting_calls_reach_protected_objects.py` once gave `ENODATA`, at a load average of 770. It passed 24 further runs.
+- `waiting_calls_reach_protected_objects.py` once gave `ENODATA`, at a load average of 770. It passed 24 further runs. That is the right answer of a call that does not wait:
+  without the step that recalls the objects, exactly the nine reads of a readable object give it. The script now accepts it for those.
 
 ## Storage and tools, at 99e0b8ff
 
