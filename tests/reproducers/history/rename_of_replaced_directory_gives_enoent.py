@@ -1,7 +1,7 @@
 """A rename gives ENOENT for a source that exists throughout the call.
 
-Mount 1 renames "a" over the empty directory "b/a", while mount 0 renames "b/a" to "a". If the latter
-comes first it gives ENOTEMPTY, and otherwise it succeeds. In the control both use one mount.
+Mount 1 renames "a" over the empty directory "b/a", while mount 0 renames "b/a" to "a". If the
+latter comes first it gives ENOTEMPTY, and otherwise it succeeds. In the control both use one mount.
 """
 
 import collections
