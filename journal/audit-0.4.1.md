@@ -27,7 +27,7 @@ A documented limit was not run unless its row says "shown".
 | J17 | A mount that claims release 0.3.0 writes beneath a closed ancestor on a new cluster. | Bug 3032. |
 | J18 | A modified client's change set of 48 MiB exceeds the server's memory bound. | Documented limit (security.md, bug 49). The server's check accepts 48 MiB of empty former ancestors, whose parsing took 2,490 MiB in a test program. No server received them. |
 | J19 | The ACLs above deleted open files take server space that no grant covers. | Bug 3682. |
-| J20 | A security module hides single callers from the daemon. | Documented limit (processes.md). NOT TRIED: it needs a security policy for the whole machine. |
+| J20 | A security module hides single callers from the daemon. | Documented limit (processes.md). Tried and not shown, with the daemon in a Landlock domain that hid all callers: two appends with `RWF_APPEND` kept their order, and an `fchmod` through a read-only descriptor survived a kill. Races, SELinux and AppArmor: NOT TRIED. |
 | J21 | A copy without a plan or a revocation file accepts revoked credentials again. | Documented limit (bug 39). |
 | J22 | Cached data stays unencrypted, and certificates never expire. | Documented limit (security.md). |
 | J23 | `import` exposes data of a moved source through a hard link or a mapping. | Tried, not shown in one run each. A source with an old change time: NOT TRIED. |

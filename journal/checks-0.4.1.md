@@ -125,7 +125,7 @@ Its checker is among the [unmerged changes](unmerged-changes.md).
 
 ### Leads without a script
 
-- `retired-store` outlives a rollback to 0.4.0, and `restore --server` fails if the backup's top-level `cluster-map` is damaged. Both were only read.
+- `retired-store` outlives a rollback to 0.4.0, and `restore --server` fails if the backup's top-level `cluster-map` is damaged (bugs 3881 and 3882).
 - SQLite on two mounts missed a deadline of 100 s in both guests, on an overloaded host.
 - By the code, `remount,ro` without the package's helper removes the unmount hook.
 
@@ -172,6 +172,8 @@ An independent tester (a model) reported them, and a developer (a model) checked
 
 20,000 new seeds of `simulate` ran on several builds that have the fix of bug 3448: 16,000 plain ones, 2,000 with suspends and 2,000 with snapshots. Two failed, by
 bug 3453 and by a remainder of the checker's bug 3361. Seed 3442517, from an earlier run, showed bug 3446.
+
+20,000 further seeds ran at 37811307: 16,000 plain ones from 38000000, 2,000 with suspends from 938000000 and 2,000 with snapshots from 1038000000. One failed, by the checker's bug 3886.
 
 ## Runs of test.sh
 
