@@ -97,7 +97,6 @@ The third tester's recorders are among the [unmerged changes](unmerged-changes.m
 
 - One `ENOSPC` on disks of 400 MB followed a hung disk that had had write errors. See [the storage checks](#storage-and-tools-at-99e0b8ff).
 - One append of 200 KiB through `O_RDWR | O_APPEND | O_DIRECT` did not return for 40 s beside another mount's appends. Over 3,000 further rounds passed, and so did 60 s of such appends to six files.
-- For a few round trips after another mount's truncation within a page, a write by offset through io_uring and `O_RDWR` can give `EINTR`.
 - `sync(2)` with one mapped store has not run on Linux 7.3, which waits for no write-back of a FUSE mount (bug 3461).
 - Two concurrent `mount` commands beside a container may stack two mounts, and nothing restarts a killed `unmount-hook` (bugs 3642 and 3643).
 - By the code, a stalled leader can hand over to a store that 0.4.0 has repaired, while a reference lags only briefly (bug 3681).

@@ -432,6 +432,11 @@ void WriteCoherence::record_raised_size(InodeId inode_id) {
       inode->former_size_filter != UINT64_MAX) {
     return;
   }
+  // After a shrink, an append at a replaced size copies beyond the data of the file.
+  if (inode->outdated_sizes.begin > inode->reported.size_bytes &&
+      inode->former_size_filter != UINT64_MAX) {
+    return;
+  }
   AppendState& state = append_states_[inode_id];
   state.raise_sequence = requests_.allocate_sequence();
   state.has_raised_size = true;
