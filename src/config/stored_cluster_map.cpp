@@ -84,18 +84,6 @@ Result<void> check_test_addresses(const proto::ClusterMap& backup_map,
   return {};
 }
 
-// A test has dropped the edges of the original, and any that it has added refuse other clusters.
-proto::ClusterMap remove_test_sites(proto::ClusterMap map, const proto::RestorePlan& plan) {
-  if (is_backup_test(map) && !plan.replaced_cluster_ids().empty()) {
-    for (proto::Site& site : *map.mutable_sites()) {
-      site.clear_edge_addresses();
-      site.set_is_administered(false);
-    }
-    map.clear_retiring_edge_addresses();
-  }
-  return map;
-}
-
 // Unlike load_newest_cluster_map, it accepts the cluster ids of an interrupted restore.
 Result<std::optional<proto::ClusterMap>> load_newest_replica_map(
     const std::vector<std::filesystem::path>& replica_paths) {

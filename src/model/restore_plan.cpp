@@ -12,6 +12,18 @@ bool replaces_cluster(const proto::ClusterMap& map, uint64_t cluster_id) {
   return std::ranges::count(map.restore_plan().replaced_cluster_ids(), cluster_id) != 0;
 }
 
+// A test has dropped the edges of the original, and any that it has added refuse other clusters.
+proto::ClusterMap remove_test_sites(proto::ClusterMap map, const proto::RestorePlan& plan) {
+  if (is_backup_test(map) && !plan.replaced_cluster_ids().empty()) {
+    for (proto::Site& site : *map.mutable_sites()) {
+      site.clear_edge_addresses();
+      site.set_is_administered(false);
+    }
+    map.clear_retiring_edge_addresses();
+  }
+  return map;
+}
+
 proto::ClusterMap apply_restore_plan(proto::ClusterMap map, const proto::RestorePlan& plan) {
   if (get_cluster_id(map) == plan.cluster_id()) {
     return map;

@@ -24,6 +24,11 @@ namespace epochfs {
 
 [[nodiscard]] bool replaces_cluster(const proto::ClusterMap& map, uint64_t cluster_id);
 
+// If `plan` makes a test's `map` replace the cluster, lets a following apply_cluster_file set its
+// edges.
+[[nodiscard]] proto::ClusterMap remove_test_sites(proto::ClusterMap map,
+                                                  const proto::RestorePlan& plan);
+
 // Returns the map of the restored cluster, or `map` if it already has the id of `plan`. The version
 // stays the same, because the servers and shards of one backup can have different versions.
 [[nodiscard]] proto::ClusterMap apply_restore_plan(proto::ClusterMap map,

@@ -37,7 +37,9 @@ proto::ClusterMap load_cluster_map(Runtime& runtime, storage::RecordStore& recor
                                    const ShardNodeOptions& options) {
   const std::string key = encode_record_key(RecordPrefix::kClusterMap);
   proto::ClusterMap map = apply_cluster_file(
-      load_message_record<proto::ClusterMap>(records, key).value_or(options.file_map),
+      remove_test_sites(
+          load_message_record<proto::ClusterMap>(records, key).value_or(options.file_map),
+          options.cluster_map.restore_plan()),
       options.file_map);
   // A new file system has no data or session of an older release, and admits no such process.
   if (options.shard_id == kRootShardId && options.cluster_map.version() == 0 &&
