@@ -363,7 +363,7 @@ TEST_F(StoreBeforeClosing, IsCommittedAfterTheRemovalOfItsLastReachableLink) {
 }
 
 // Admits the owner, the group and 8,000 users.
-std::string make_large_acl(uint32_t first_user_id) {
+std::string make_large_acl(uint32_t first_user_id, uint32_t user_count = 8000) {
   std::string acl("\2\0\0\0", 4);
   const auto add_entry = [&](uint16_t tag, uint16_t permission_bits, uint32_t id = UINT32_MAX) {
     const auto bytes =
@@ -371,7 +371,7 @@ std::string make_large_acl(uint32_t first_user_id) {
     acl.append(bytes.begin(), bytes.end());
   };
   add_entry(ACL_USER_OBJ, 7);
-  for (uint32_t user_id = first_user_id; user_id < first_user_id + 8000; ++user_id) {
+  for (uint32_t user_id = first_user_id; user_id < first_user_id + user_count; ++user_id) {
     add_entry(ACL_USER, 5, user_id);
   }
   add_entry(ACL_GROUP_OBJ, 5);
@@ -503,6 +503,42 @@ TEST_F(OrphanOnAFullDisk, StoresSmallAncestors) {
   commit_directory(0, "/a", 0750);
   ASSERT_OK(owner.set_attributes("/a", {.group_id = kGroupId}));
   EXPECT_EQ(read_by_id(user, make_orphan_on_full_disk("/a/file")), "public");
+}
+
+TEST_F(OrphanOnAFullDisk, StoresSmallAclsOnlyUpToATotal) {
+  constexpr uint32_t kFileCount = 200;
+  const auto set_acl = [&](uint32_t index) {
+    const std::string acl = make_large_acl(1000 + index, 220);
+    ASSERT_OK(owner.set_attributes(
+        "/a", {.group_id = kGroupId,
+               .extended_attribute = client::ExtendedAttributeChange{kAccessAclName, acl}}));
+  };
+  const auto get_path = [](uint32_t index) { return "/a/" + std::to_string(index); };
+  const auto unlink_file = [&](uint32_t index) {
+    set_acl(index);
+    ASSERT_OK(owner.unlink_file(get_path(index)));
+    ASSERT_OK(owner.flush_mutations());
+  };
+  commit_directory(0, "/a", 0750);
+  set_acl(0);
+  std::vector<InodeId> file_ids;
+  for (uint32_t index = 0; index <= kFileCount; ++index) {
+    commit_file(0, get_path(index), 0644, "public");
+    file_ids.push_back(open_file(get_path(index)));
+  }
+  *headroom_bytes = 0;
+  cluster.run_for(2s);
+  for (uint32_t index = 0; index < kFileCount; ++index) {
+    unlink_file(index);
+  }
+  EXPECT_THAT(count_ancestor_bytes(),
+              testing::AllOf(testing::Gt(250 * kKiB), testing::Lt(270 * kKiB)));
+  EXPECT_EQ(read_by_id(user, file_ids[0]), "public");
+
+  user.get_client().drop_references(file_ids[0], 1);
+  cluster.run_for(5s);
+  unlink_file(kFileCount);
+  EXPECT_EQ(read_by_id(user, file_ids[kFileCount]), "public");
 }
 
 TEST_F(ReachedObject, IsReadableAfterItsUnlinkBeneathALargeAclThatAdmitsItsGroup) {

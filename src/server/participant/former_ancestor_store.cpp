@@ -1,5 +1,6 @@
 #include "server/participant/former_ancestor_store.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -15,6 +16,8 @@ namespace {
 
 // Suffices for dozens of closed directories without large ACLs.
 constexpr uint64_t kMaxNewBytesOnFullDisk = 2 * kKiB;
+// Of all orphans of the shard. It is far below the smallest ballast.
+constexpr uint64_t kMaxTotalBytesOnFullDisk = 256 * kKiB;
 
 // The first field of a key.
 enum RecordKind : uint8_t { kOrphanRecord, kCountRecord, kNodeRecord };
@@ -22,6 +25,7 @@ enum RecordKind : uint8_t { kOrphanRecord, kCountRecord, kNodeRecord };
 struct Node {
   std::string next_id;  // Empty for the highest directory.
   proto::Access access;
+  uint64_t size_bytes = 0;  // Of the record's value.
 };
 
 std::string encode_orphan_key(InodeId orphan_id) {
@@ -35,7 +39,7 @@ std::string encode_node_key(RecordKind kind, const std::string& node_id) {
 Node read_node(const storage::RecordStore& records, const std::string& node_id) {
   const std::string value = records.get_value(encode_node_key(kNodeRecord, node_id)).value_or("");
   const uint64_t id_bytes = require_well_formed(decode_record_field(value, 0));
-  Node node{.next_id = value.substr(kRecordFieldBytes, id_bytes)};
+  Node node{.next_id = value.substr(kRecordFieldBytes, id_bytes), .size_bytes = value.size()};
   CHECK(node.access.ParseFromString(value.substr(kRecordFieldBytes + id_bytes)));
   return node;
 }
@@ -78,9 +82,15 @@ void FormerAncestorStore::take_ancestors(InodeId orphan_id, proto::Access& acces
                                          bool is_disk_full) {
   EncodedChain nodes = encode_chain(access);
   access.clear_former_ancestors();
-  if (is_disk_full && count_new_bytes(records_, nodes) > kMaxNewBytesOnFullDisk) {
+  if (!is_disk_full) {
+    full_disk_bytes_ = 0;
+  } else if (const uint64_t new_bytes = count_new_bytes(records_, nodes);
+             new_bytes > kMaxNewBytesOnFullDisk ||
+             full_disk_bytes_ + new_bytes > kMaxTotalBytesOnFullDisk) {
     PROBE("participant.former_ancestors_dropped");
     nodes = encode_closed_chain();
+  } else {
+    full_disk_bytes_ += new_bytes;
   }
   if (nodes.empty() || nodes.back().first == get_chain_id(orphan_id)) {
     return;
@@ -100,8 +110,10 @@ void FormerAncestorStore::erase_ancestors(InodeId orphan_id) {
   }
   records_.erase_record(encode_orphan_key(orphan_id));
   while (!node_id.empty() && add_references(node_id, -1) == 1) {
-    const std::string erased_id = std::exchange(node_id, read_node(records_, node_id).next_id);
-    records_.erase_record(encode_node_key(kNodeRecord, erased_id));
+    Node node = read_node(records_, node_id);
+    records_.erase_record(encode_node_key(kNodeRecord, node_id));
+    full_disk_bytes_ -= std::min(full_disk_bytes_, node.size_bytes);
+    node_id = std::move(node.next_id);
   }
 }
 

@@ -20,7 +20,7 @@ class FormerAncestorStore {
 
   // Moves `access.former_ancestors`, if it has any, to the orphan's chain. Needs format version 4.
   // With `is_disk_full`, a directory that admits no restricted credential replaces a chain that
-  // needs large new nodes.
+  // needs large new nodes, or any once too many were added.
   void take_ancestors(InodeId orphan_id, proto::Access& access, bool is_disk_full);
   void erase_ancestors(InodeId orphan_id);
 
@@ -34,6 +34,8 @@ class FormerAncestorStore {
   uint64_t add_references(const std::string& node_id, int64_t count);
 
   storage::RecordStore& records_;
+  uint64_t full_disk_bytes_ =
+      0;  // The growth of the nodes in this term, since the disk became full.
 };
 
 }  // namespace epochfs::server
