@@ -146,6 +146,22 @@ No tester has tried the fixes of bugs 3605, 3607, 3623 to 3625, 3648 and 3688, n
 - `waiting_calls_reach_protected_objects.py` once gave `ENODATA`, at a load average of 770. It passed 24 further runs. That is the right answer of a call that does not wait:
   without the step that recalls the objects, exactly the nine reads of a readable object give it. The script now accepts it for those.
 
+## Three testers at 37811307
+
+| Part | Finds | What held | Not tried |
+|---|---|---|---|
+| A record of racing calls and their errors | Bugs 3808 and 3820, both regressions, and two of `getcwd` | About 900,000 calls through x86-64, i386 and io_uring, 40,000 of them on Linux 6.1 and 6.12; 42,000 saves beside crashes; about 450 faults, with 53 power losses. No saved data was lost, and each `fsck` was clean. The checker detected 179 of 179 falsified records. | Damage on several nodes, scale and waiting times. Errors beside a mount's crash were not judged. |
+| Clients, on three kernels, and the fixes that no tester had tried | Eight: bugs 3801, 3803 to 3807, 3821 and 3822. 0.4.0 passes the scripts of six. | About 90,000 path calls against tmpfs; 85,000 data calls; 139 reproducers with 32-bit calls | The fixes of 3607, 3648 and 3661 were only read; those of 3468 and 3469 were not tried. |
+| The operator's procedures, with the installed package | Seven: bugs 3884, 3885, 3887, 3888, 3900 and 3901, and a step of the manual. Four lost saved data, and 0.4.0 passes the scripts of two of those. | 176 runs of procedures, with 176,000 operations and 150 faults | Real systemd, power loss, a rejected epoch, copies without a plan, and releases before 0.3.0 |
+
+The record covers the promises B8 to B10, D1, D2, D4, D8, D10, D14, O1 to O5, O7 to O9, O12, A1, A2, A4, A7, A9, L1, L4, F13, X1, X6 and C8. It broke X1, O8 and O9.
+
+### Leads without a script
+
+- After a killed extending write, another mount's `sendfile` and page faults used the old size for under 0.5 s, in 9 of 25 tries.
+- An io_uring write at a former size gave `ESTALE` shortly after a race. So did a 32-bit `rename` beside one exchange, and an io_uring `open` after moves of directories.
+- A restricted mount's `rename` twice gave `EACCES` instead of `ENOENT`, after its source's parent had moved.
+
 ## Storage and tools, at 99e0b8ff
 
 A developer (a model) ran these.
@@ -190,6 +206,7 @@ bug 3453 and by a remainder of the checker's bug 3361. Seed 3442517, from an ear
 | 86901ae2 | 1 failure, in 1,665 s: a test did not find a table of the manual, whose header had changed. |
 | 17154c9d | Two seeds of the comparison with ext4 gave `ESTALE`, through a part of the fix of bug 3624 that was then undone (bug 3626). Beside other loads, two scripts could not set up their cases: that of bug 337 got no mount on shard 1, and that of bug 3061 no compaction. Both now repeat that step. |
 | 27995f1e | 1 failure, in 1,498 s with partly finished builds: a secret attribute was read once (bug 3626). |
+| 37811307 | Passed, in 1,700 s from a cold start. |
 
 The branch `release-0.4.0` (8d7ccda3) is not in this history, so its bugs 2400 and 2401 could not be compared with this code.
 

@@ -22,4 +22,4 @@ On those kernels, the daemon drops the name only once the servers report the fil
 
 ## Cost
 
-Before Linux 6.18, the space of a file that another mount has removed is freed up to 2 s later. [Bug 3465](bug-3465-memory-limit-marks-file-as-deleted.md) was its remainder.
+Before Linux 6.18, the space of a file that another mount has removed is freed up to 2 s later. [Bug 3465](bug-3465-memory-limit-marks-file-as-deleted.md) remains.

@@ -30,7 +30,6 @@
 #include "fuse/transport/thread_state.h"
 #include "runtime/once_task.h"
 #include "system/mount_point_names.h"
-#include "system/process_links.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -220,53 +219,27 @@ std::function<bool()> KernelNotifier::pass_inode_lock(InodeId inode_id, Task on_
   };
 }
 
+// Before Linux 6.18, only dropping a dentry releases its inode. That detaches what is mounted on
+// it, and makes getcwd fail below it.
 void KernelNotifier::release_inodes(std::vector<UnusedInode> inodes) {
   submit_job([this, inodes = std::move(inodes)]() -> Task {
     std::vector<InodeId> inode_ids(inodes.size());
     std::ranges::transform(inodes, inode_ids.begin(), &UnusedInode::inode_id);
-    if (!send_prune_notification(get_device(), inode_ids) && queue_name_drops(inodes)) {
-      drop_queued_names();
+    if (!send_prune_notification(get_device(), inode_ids) &&
+        std::ranges::any_of(inodes, &UnusedInode::parent_id)) {
+      const std::set<std::string> mount_point_names = system::list_mount_point_names();
+      for (const UnusedInode& inode : inodes) {
+        if (inode.parent_id != 0 && !mount_point_names.contains(inode.name)) {
+          submit_lock_job(inode.parent_id, [this, inode]() -> Task {
+            send_entry_invalidation(get_device(), channel_.get_node_id(inode.parent_id), inode.name,
+                                    /*is_expire_only=*/false);
+            return nullptr;
+          });
+        }
+      }
     }
     return nullptr;
   });
-}
-
-bool KernelNotifier::queue_name_drops(const std::vector<UnusedInode>& inodes) {
-  const MutexLock lock(mutex_);
-  for (const UnusedInode& inode : inodes) {
-    if (inode.parent_id != 0) {
-      queued_drops_.insert_or_assign({inode.parent_id, inode.name}, inode.inode_id);
-    }
-  }
-  return !queued_drops_.empty() && !std::exchange(is_dropping_names_, true);
-}
-
-// Before Linux 6.18, only dropping a dentry releases its inode. That detaches what is mounted on
-// it, and marks its links in /proc as deleted. One scan of /proc serves all queued names.
-void KernelNotifier::drop_queued_names() {
-  const auto take_drops = [this] {
-    const MutexLock lock(mutex_);
-    is_dropping_names_ = !queued_drops_.empty() && !is_stopping_;
-    return is_dropping_names_ ? std::exchange(queued_drops_, {}) : NameDrops();
-  };
-  for (NameDrops drops = take_drops(); !drops.empty(); drops = take_drops()) {
-    std::set<std::string> names;
-    for (const auto& [key, inode_id] : drops) {
-      names.insert(key.second);
-    }
-    const std::set<std::string> mount_point_names = system::list_mount_point_names();
-    const std::set<ino_t> used_ids =
-        system::list_linked_inodes(channel_.get_locator().get_device_number(), names);
-    for (const auto& [key, inode_id] : drops) {
-      if (!mount_point_names.contains(key.second) && !used_ids.contains(inode_id)) {
-        submit_lock_job(key.first, [this, key = key]() -> Task {
-          send_entry_invalidation(get_device(), channel_.get_node_id(key.first), key.second,
-                                  /*is_expire_only=*/false);
-          return nullptr;
-        });
-      }
-    }
-  }
 }
 
 // The notification can sleep on the page of a held READ, but only after it has raised the size. So

@@ -5,9 +5,7 @@
 #include <deque>
 #include <list>
 #include <map>
-#include <string>
 #include <thread>
-#include <utility>
 #include <vector>
 
 #include "base/mutex.h"
@@ -61,11 +59,7 @@ class KernelNotifier final : public Kernel {
  private:
   // Runs on a thread of the pool, and returns a task for the runtime, or nothing.
   using Job = std::function<Task()>;
-  using NameDrops = std::map<std::pair<InodeId, std::string>, InodeId>;  // By parent and name.
 
-  // Returns true if the caller must run drop_queued_names.
-  [[nodiscard]] bool queue_name_drops(const std::vector<UnusedInode>& inodes);
-  void drop_queued_names();
   void submit_job(Job job);
   // For a job that waits only for the lock of the inode. Those run in order, so that a lock that
   // stays held blocks one thread. Returns whether `job` follows an earlier one.
@@ -88,8 +82,6 @@ class KernelNotifier final : public Kernel {
   // For each inode with a submitted lock job, the later ones.
   std::map<InodeId, std::list<Job>> lock_jobs_ ABSL_GUARDED_BY(mutex_);
   std::vector<Task> completions_ ABSL_GUARDED_BY(mutex_);
-  NameDrops queued_drops_ ABSL_GUARDED_BY(mutex_);
-  bool is_dropping_names_ ABSL_GUARDED_BY(mutex_) = false;
   size_t idle_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t started_job_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::atomic<bool> is_stopping_ = false;

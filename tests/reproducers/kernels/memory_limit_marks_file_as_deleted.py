@@ -7,7 +7,6 @@ With --control, the mount has the default limit.
 """
 
 import os
-from pathlib import Path
 
 from support.cluster import start_cluster
 from support.files import write_file
@@ -15,12 +14,6 @@ from support.processes import wait_until
 from support.runner import IS_CONTROL, run_reproducer
 
 NAME_COUNT = 40_000
-
-
-def count_cached_inodes():
-    """Of the whole machine, so the script needs a guest."""
-    allocated_count, _ = Path("/proc/sys/fs/inode-nr").read_text().split()
-    return int(allocated_count)
 
 
 def run_case():
@@ -32,18 +25,12 @@ def run_case():
         write_file(path, b"")
         link = f"/proc/self/fd/{os.open(path, os.O_PATH)}"
         directory = os.open(cluster.get_path(0), os.O_RDONLY)
-        initial_count = count_cached_inodes()
         for index in range(NAME_COUNT):
             os.mknod(str(index), dir_fd=directory)
             if index % 1000 == 0 and os.readlink(link) != path:
                 break
-        print(f"{index=}, {count_cached_inodes() - initial_count} more inodes are cached")
+        print(f"{index=}")
         wait_until(lambda: os.readlink(link) != path, 5)
-        assert (
-            IS_CONTROL
-            or os.readlink(link) != path
-            or wait_until(lambda: count_cached_inodes() - initial_count < NAME_COUNT * 0.9)
-        ), "the daemon has dropped no names"
         return path, os.readlink(link)
 
 
