@@ -615,6 +615,28 @@ TEST_P(PageCacheRace, FsyncReportsAStoreThatAStalledAppendAtAnOutdatedSizeErases
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_saved) << "bug 3222", "bug 3222");
 }
 
+// The job that drops the pages of the relocated append is still running at the write-back.
+TEST_P(PageCacheRace, AStoreThatEqualsAByteOfARelocatedAppendIsKept) {
+  extend_on_other_mount();
+  start_thread(0ms, [&](Thread& thread) {
+    file_.handle->info.flags |= O_APPEND;
+    EXPECT_THAT(write_file(file_, 0, "c"), Succeeds());
+    thread.system_call = "-1 1 1";  // A page fault.
+    store_byte(1, 'c');
+    write_back_pages(file_.get_inode(), kAllPageIndexes);
+  });
+  const auto delay_page_jobs = [&] {
+    for (const pid_t thread_id : list_thread_ids()) {
+      if (Thread& thread = *find_thread(thread_id); thread.name.starts_with("invalidate_pages")) {
+        thread.scheduling_delay = kSchedulingDelay;
+      }
+    }
+    return thread_count_ == 0;
+  };
+  ASSERT_TRUE(cluster_.get_world().run_until(delay_page_jobs, 5s));
+  EXPECT_EQ(remote_.read_file("/d/file").value(), "acbc");
+}
+
 // The mount has no lease when the second part arrives.
 TEST_P(PageCacheRace, AnAppendThatSleepsThroughARecallReturnsAShortCount) {
   start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, kPageBytes - 1)); });

@@ -174,6 +174,7 @@ class WriteCoherence : CoherenceContext {
   Result<void> prepare_cached_write(Request& request, client::Operation& operation,
                                     std::string_view data);
   void record_misplaced_data(Request& write, client::Operation& operation, std::string_view data);
+  void forget_refilled_data(const Request& fill);
   Result<std::string> remove_misplaced_data(const Request& write_back, client::Operation& operation,
                                             std::string_view data);
   Result<void> drop_refilled_pages(Request& write, const ByteRange& last_page,
