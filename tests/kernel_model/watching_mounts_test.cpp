@@ -7,6 +7,7 @@
 
 #include <functional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "client/client_fixture.h"
@@ -93,6 +94,36 @@ class WatchingMounts : public testing::Test {
     return paths;
   }
 
+  // The other mount moves "d/old/build" while a rename that waits for a cut office holds the lock
+  // of "d/new", and so delays the expiry of its names.
+  void check_move_to_locked_directory() {
+    TestClient& isolated = add_writer(cluster_, "/inbox", {.site_index = 1});
+    ASSERT_OK(remote_.create_file("/d/new/file"));
+    const Dentry& directory = open_directory(first_, "d/old/build");
+    const Dentry& parent = open_directory(first_, "d/new");
+    run_thread(first_, [&] {
+      for (const char* path : {"d/new/file", "d/new/build"}) {
+        std::ignore = stat_path(first_, path);
+      }
+    });
+    ASSERT_OK(isolated.create_file("/inbox/file"));
+    run_thread(first_, [&] { ASSERT_OK(stat_path(first_, "inbox")); });
+    cluster_.cut_site(1);
+    bool has_returned = false;
+    first_.scheduler.start_thread("mv", [&] {
+      EXPECT_THAT(rename_entry(first_, "d/new/file", "inbox/file", 0), Succeeds());
+      has_returned = true;
+    });
+    cluster_.run_for(100ms);
+    EXPECT_TRUE(parent.inode->lock.has_writer());
+    run_thread(second_, [&] { ASSERT_OK(rename_entry(second_, "d/old/build", "d/new/build", 0)); });
+    cluster_.heal_all_cuts();
+    run_until([&] { return has_returned; });
+    cluster_.run_for(1s);
+    EXPECT_EQ(get_kernel_path(directory), "/d/new/build");
+    EXPECT_EQ(find_dentry({directory.parent, "build"}).get(), &directory);
+  }
+
   uint64_t append_with_unreadable_size(int flags, const std::string& data);
 
   SimulatedCluster cluster_{{.site_count = 2}};
@@ -108,6 +139,15 @@ class WatchingMounts : public testing::Test {
 
 TEST_F(WatchingMounts, ConsecutiveMovesReachTheOtherKernelBeforeTheyReturn) {
   EXPECT_THAT(move_watched_directories(5s), testing::Each(testing::EndsWith("/new/build")));
+}
+
+TEST_F(WatchingMounts, AMoveReachesAKernelWithAnOutdatedAbsentTarget) {
+  check_move_to_locked_directory();
+}
+
+TEST_F(WatchingMounts, AMoveReachesAKernelWithAnOutdatedReplacedTarget) {
+  ASSERT_OK(remote_.create_directory("/d/new/build"));
+  check_move_to_locked_directory();
 }
 
 // Returns the kernel's size of a file of one byte that is open with `flags`, after the other mount

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "fuse/coherence/inode_table.h"
 #include "fuse/coherence/request.h"
 
 namespace epochfs::fuse {
@@ -33,6 +34,8 @@ struct AccessUpdate : Request {
   // Stand in for the names that the credential may not list, by parent and child.
   std::map<std::pair<InodeId, InodeId>, std::string> temporary_names;
   std::string last_path;                      // The daemon has looked it up.
+  std::string repeated_path;                  // See prepare_repeated_walk.
+  NamesByDirectory outdated_names;            // They expire before the next walk.
   std::optional<TimePoint> walk_start_time;   // While the daemon looks up a path.
   std::vector<MisnamedDentry> displacements;  // See displace_directory.
   std::optional<std::vector<MisnamedDentry>> remaining_dentries;  // See unhash_misnamed_dentries.

@@ -85,6 +85,7 @@ class WatchUpdater : CoherenceContext {
       AccessUpdate& update, std::string path, const Task& on_done = [] {});
   Result<std::string> find_current_path(AccessUpdate& update, client::Operation& operation);
   void record_temporary_names(const AccessUpdate& update);
+  void prepare_repeated_walk(AccessUpdate& update);
   Result<std::string> find_current_name(AccessUpdate& update, client::Operation& operation,
                                         InodeId parent_id, InodeId directory_id);
 

@@ -100,11 +100,18 @@ Result<void> WatchUpdater::update_path(AccessUpdate& update, client::Operation& 
       if (walk_count_ >= kMaxWalkCount) {
         return requests_.postpone_request(update, walk_waiters_);
       }
+      if (!update.outdated_names.empty()) {
+        auto names = update.outdated_names.extract(update.outdated_names.begin());
+        kernel_.expire_names(names.key(), std::move(names.mapped()), start_walk(update));
+        return tl::unexpected(Error{kPostponed});
+      }
       RETURN_IF_ERROR(displace_directory(update, operation, *path));
       PROBE("fuse.watched_directory_looked_up");
       update.last_path = *path;
-      return walk_path(update, *std::move(path),
-                       [this, &update] { record_temporary_names(update); });
+      return walk_path(update, *std::move(path), [this, &update] {
+        record_temporary_names(update);
+        prepare_repeated_walk(update);
+      });
     }
   }
   if (update.restored_count < update.displacements.size()) {
@@ -231,6 +238,24 @@ void WatchUpdater::record_temporary_names(const AccessUpdate& update) {
     if (update.is_path_current &&
         ('/' + update.last_path + '/').find('/' + name + '/') != std::string::npos) {
       inodes_.record_name(ids.first, name, ids.second, /*is_valid=*/false);
+    }
+  }
+}
+
+// The daemon's walk passes each fence, and so can use an outdated name whose expiry waits for the
+// lock of its directory. So a failed walk of `update.last_path` is repeated after such an expiry.
+void WatchUpdater::prepare_repeated_walk(AccessUpdate& update) {
+  if (update.is_path_current || update.was_walk_refused ||
+      update.last_path == update.repeated_path) {
+    return;
+  }
+  PROBE("fuse.watched_directory_looked_up_again");
+  update.repeated_path = std::exchange(update.last_path, {});
+  for (const auto& [ids, search] : update.name_searches) {
+    const auto [parent_id, child_id] = ids;
+    if (!search.name.empty() && inodes_.find_inode(parent_id) != nullptr &&
+        inodes_.get_dentry_child(parent_id, search.name) != child_id) {
+      update.outdated_names[parent_id].push_back(search.name);
     }
   }
 }
