@@ -17,7 +17,7 @@ The stage has passed once as a whole, in 18 minutes on a host with a load of 150
 It takes about 3,600 s of CPU time on a busy host, so `test.sh` runs it only by name.
 
 The stage `kernels_smoke` has five tests of bugs 3003, 3008, 3009 and 3056. Its script of bug 3003 stores to 5,000 pages instead of 19,000, and still fails with 0.4.0.
-So do its three scripts of bugs 3008 and 3009. The stage passed 10 of 10 runs, in 132 to 245 s each on a busy host. It passed 15 of 15 further runs, and is in the default run, beside the stage `sync`.
+So do its three scripts of bugs 3008 and 3009. The stage passed 10 of 10 runs, in 132 to 245 s each on a busy host. It passed 16 of 16 further runs, and is in the default run, beside the stage `sync`.
 
 ## What one CPU detects
 

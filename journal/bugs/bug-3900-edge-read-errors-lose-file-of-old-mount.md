@@ -15,11 +15,13 @@ The edges retire their logs. Only their new disk ids make a recovery wait for th
 
 ## Fix
 
-An edge says in `EdgeRecoverReply` that it has a retired log. For a session without disk ids it then counts as a lost disk, unless the mount has attached to it since.
+An edge says in `EdgeRecoverReply` that it has a retired log. For a session without disk ids, each edge without its log then counts as a lost disk.
+
+The first version counted only the edge with the retired log. Another independent tester (a model) lost the file with one retired log, one empty disk and one edge that had missed the save.
 
 ## Tests
 
-`tests/reproducers/faults/read_errors_on_edges_lose_file_of_old_mount.py`
+`tests/reproducers/faults/read_errors_on_edges_lose_file_of_old_mount.py` and `read_error_beside_empty_edge_loses_file_of_old_mount.py`
 
 ## Cost
 

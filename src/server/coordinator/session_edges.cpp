@@ -28,13 +28,18 @@ bool EdgeQuorumCounter::add_answer(size_t edge_index, const EdgeAnswer& answer) 
   const bool has_expected_credential = expected_ids_.at(edge_index) == 0 ||
                                        std::ranges::count(expected_ids_, answer.credential_id) != 0;
   const bool has_expected_disk = expected_ids_[edge_index] == 0 ||
-                                 (expected_disk_ids_[edge_index] == 0 && !answer.has_retired_log) ||
+                                 expected_disk_ids_[edge_index] == 0 ||
                                  std::ranges::count(expected_disk_ids_, answer.disk_id) != 0;
   if (!answered_ids_.emplace(answer.credential_id, disk_id).second ||
       !((has_expected_credential && has_expected_disk) || answer.was_attached)) {
     return false;
   }
   ++expected_count_;
+  has_retired_log_ |= answer.has_retired_log;
+  if (expected_ids_[edge_index] != 0 && expected_disk_ids_[edge_index] == 0 &&
+      !answer.was_attached) {
+    ++unknown_disk_count_;
+  }
   log_count_ += answer.was_attached || answer.is_complete ? 1 : 0;
   complete_count_ += answer.is_complete && has_expected_credential ? 1 : 0;
   return true;
@@ -42,7 +47,8 @@ bool EdgeQuorumCounter::add_answer(size_t edge_index, const EdgeAnswer& answer) 
 
 bool EdgeQuorumCounter::has_quorum() const {
   const size_t edge_count = expected_ids_.size();
-  return answered_ids_.size() == edge_count ? 2 * expected_count_ >= edge_count
+  const size_t expected_count = expected_count_ - (has_retired_log_ ? unknown_disk_count_ : 0);
+  return answered_ids_.size() == edge_count ? 2 * expected_count >= edge_count
                                             : 2 * complete_count_ > edge_count;
 }
 

@@ -45,7 +45,8 @@ struct EdgeAnswer {
 // An address may lead to another edge than the one that the client used. A disk therefore counts
 // once. An edge with an unexpected credential or disk id and without the client's log counts as a
 // lost disk, and those must be no majority. Any edge may replace one whose credential is revoked.
-// A client before 0.4.1 reports no disk ids, so each disk with a retired log is unexpected.
+// A client before 0.4.1 reports no disk ids, so each disk without its log counts as lost if an
+// edge has a retired log.
 class EdgeQuorumCounter {
  public:
   EdgeQuorumCounter(const proto::SessionRecord& session, const RevocationSet& revocations);
@@ -64,6 +65,8 @@ class EdgeQuorumCounter {
   size_t expected_count_ = 0;
   size_t complete_count_ = 0;
   size_t log_count_ = 0;
+  size_t unknown_disk_count_ = 0;  // Among `expected_count_`.
+  bool has_retired_log_ = false;
 };
 
 }  // namespace epochfs::server
