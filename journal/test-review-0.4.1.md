@@ -326,3 +326,98 @@ A reviewer (a model) read these changes.
 |---|---|---|
 | The scripts of bugs 337 and 3061 | They repeat a setup step: a mount's start, and a round of overwrites | As strict. The first choice of home shards in 337's script still has no repetition. |
 | `open_passes_closed_ancestor_after_acl_error.py` | `fixed` became `race`, for bug 3626 | Weaker, and justified. Its variant `--remote` and the script of attribute reads became races later, without a review. |
+
+## Review of the tests after 37811307
+
+A reviewer (a model), which wrote none of the changes, read each change to an existing test, checker or expected failure between 37811307 and 96d0fb37.
+It ran nothing, so each verdict comes from the code.
+
+### Weaker than before
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| df05c8c4 | `HistoryChecker`, bug 3886 | `ENOSPC` is also legal by the usage just before a release that the call's own session made after the call had started. | The old rule was wrong, because the two calls overlap. The exemption needs a strictly later release of the same session, and a new test checks both orders. It is slightly too wide: another session's unreleased bytes can count both in that earlier usage and in `count_unreleased_bytes`. |
+| a7b3458d | `waiting_calls_reach_protected_objects.py` | Nine reads of a readable object may give `ENODATA`. | The old test rejected a right answer, and the secret still fails it. But those cases now pass even if no call waits, so a broken setup goes unnoticed. The script should require that one of them waits. |
+| 2e164364 | `old_repair_stays_wrong_after_upgrade.py --copied` | Unchanged, but the servers now replace the copy by themselves. | It races with that replacement, so it can pass without the operator's step. Bug 3880 cites it as the test of that step. |
+
+### As strict or stricter
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| 2e164364 | `RaftDamage.CopyOfAStoreWithAnOldRepairIsReplaced` | `RaftDamageWithWrongCopy.*` replaces the expected failure. | Stricter: six positions, and the counts of replacements and terms. A new expected failure shows one of the five cases of bug 3880. |
+| 2e164364 | `MemoryKeyValueStore` | It stores the new mark. | Equal. |
+| dfcfe6e0 | `test_a_command_for_the_copy_does_not_reach_the_original` | It also runs with a damaged map. | Stricter. |
+| c2e3b59a | `PageCacheRace.AReadDoesNotShowAnAppendThatHasSleptThroughARecall` | The expected failure must pass. | Stricter. |
+| c2e3b59a | `read_shows_stalled_append.py` | The first read has its own thread, and may wait. | Each of the three reads must still return the record within 30 s. The wait is a recorded cost. |
+| c2e3b59a | `stalled_append_is_split.py`, `stalled_append_erases_mapped_store.py` | They must pass, and the first has one more variant. | Stricter. The second passes by an error of `fsync`, which it accepted before. |
+| c2e3b59a, ff5b04a3 | The model's threads and `/proc` files | They show the frame of `lseek`, and abort at a read of `wchan`. | Stricter. No seed changes. |
+| ff5b04a3 | `concurrent_syncfs_hides_discard.py` | Two more variants. Each call must return, and the directories must be gone. | Stricter. Only the new variants omit the wait for `status`. |
+| ff5b04a3 | `killed_last_process_of_namespace_hangs.py` | It stops the daemon, omits the unmount hook and checks which process is last. | Stricter for its bug: by its journal file, the old script passed without the fix. No script now kills a daemon with a hook in its own namespace. |
+| ff5b04a3 | `umount_with_sync_ignore_loses_store.py` | The expected failure must pass, and the daemon must exit. | Stricter. |
+| ff5b04a3 | `killed_unmount_hook_is_not_restarted.py` | It uses a shared helper. | Equal. |
+| a7b3458d | The three scripts of bug 3626 | They must pass. | Stricter. The scripts are unchanged. |
+| 2e164364, a7b3458d | `status_wait_never_ends_beside_old_repair.py`, `open_reads_secret_deleted_while_closed.py`, `owner_gets_estale_for_replaced_file.py` | Each has one more variant. | The old variants are unchanged. |
+| 8b6f23bb | `test.sh` | It runs `kernels_smoke` by default. | Stricter. |
+| 8fd79838 | `make_large_acl` | The number of users is a parameter. | Equal. Its default is the old value. |
+| aaaf4d98, 5e11f476 | `memory_limit_marks_file_as_deleted.py` | A fix changed it, and was undone. | Equal. The script and its expected failure are as before. |
+
+### New tests
+
+Each new test asserts something, and each new script is in `bugs.txt`.
+
+| Test | Verdict |
+|---|---|
+| `zeroed_log_tail_and_damaged_store_lose_saved_file.py` | It also passes if the shard never starts, although the fix of bug 3885 starts it. `LogWithoutAStoreBesideATruncatedLogIsPassedOn` requires that start. |
+| `RaftDamageWithWrongCopy.*` | None crashes the reference during the first replacement. `CopyPrecedesTheOldRepairAndOverwritesNoReference` ends with a reference that cannot catch up, and does not assert that. |
+| `LogWithoutAStoreBesideAnEmptyDiskIsPassedOn` | It passes without the fix, as the bug's file says. |
+| `prefetch_beside_lost_lock_stalls_mount.py`, `concurrent_changes_beside_lost_lock_give_eio.py` | They are the likeliest to fail now and then. Both depend on the 10 s of a probe, the second with 400 threads, beside 35 other scripts. |
+| `kernels_smoke` | It downloads QEMU and two kernels with `apt-get`, and `test.sh` updates the package lists only if a package is missing. Bug 3471 once hung a mount in about 300 such clusters. |
+
+Step 6 requires an expected failure and an entry in the README for each open bug. The remainders in the files of bugs 3626 (exposed data), 3900 and 3901 (lost data) have neither.
+Bugs 3465, 3466 and 3644 keep their expected failures, but have left the README without a fix.
+
+## Review of the tests of mounts, path walks and appends
+
+An independent reviewer (a model), which wrote none of the changes, read each change to an existing test, checker or expected failure in cba5b863 and up to 96d0fb37.
+It ran nothing, so each verdict comes from the code.
+
+### Weaker than before
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| cba5b863 | `getxattr_reads_value_set_while_closed.py`, `open_passes_closed_ancestor_after_acl_error.py --remote` | `fixed` became `race`. | Not justified. The first had failed once, with no known cause and no attempt at a fix. The second had never failed. No strict test of bug 3624 remained. 1755fa14 restores both. |
+| a7b3458d | `waiting_calls_reach_protected_objects.py` | Nine reads of a readable object may give `ENODATA`. | That answer is right for a call that has not waited. But nothing checks that the call returned early, or that any of the nine waited, so all can pass without their race. A secret still fails. |
+| df05c8c4 | `HistoryChecker`, bug 3886 | `ENOSPC` is also legal by the usage before a release that the same session made during the call. | The old rule was wrong for overlapping calls. The exemption is narrow, and a test checks both orders. |
+| ff5b04a3 | `killed_last_process_of_namespace_hangs.py` | The daemon is stopped, and has no unmount hook. The script requires that one process remains in the namespace. | Stricter for bug 3684, which the old version could not show. It no longer covers the exit of a namespace with a hook, which is the default. |
+
+### As strict or stricter
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| 1755fa14, c2e3b59a, ff5b04a3 | `bugs.txt` | The scripts of bugs 3606, 3608, 3609, 3626 and 3660 must pass. | Stricter. That of 3608 accepts an error of `fsync`, as it did before. |
+| c2e3b59a | `read_shows_stalled_append.py` | Its first and last reads run in threads, and may wait. | The three results are unchanged. The first read may now wait, which is the recorded cost of bug 3606. |
+| c2e3b59a | `PageCacheRace.AReadDoesNotShowAnAppendThatHasSleptThroughARecall` | An expected failure became an assertion. | Stricter. |
+| c2e3b59a | The kernel model | `lseek` has a stack frame. A read of `wchan` aborts. | Stricter. |
+| ff5b04a3 | `concurrent_syncfs_hides_discard.py` | Each call must return, and the discard is checked on the other mount. | Stricter. Only the two new variants skip `status`. |
+| ff5b04a3 | `umount_with_sync_ignore_loses_store.py` | The daemon must also exit. | Stricter. |
+| ff5b04a3 | `killed_unmount_hook_is_not_restarted.py` | It uses a shared function. | Equal. |
+| aaaf4d98, 5e11f476 | `memory_limit_marks_file_as_deleted.py` | The change was undone with its fix. | Equal. |
+| 2e164364 | `RaftDamage.CopyOfAStoreWithAnOldRepairIsReplaced` | Six permutations replace it, and must pass. The remainder is the expected failure of bug 3880. | Stricter. |
+| several | `stalled_append_is_split.py`, `open_reads_secret_deleted_while_closed.py`, `owner_gets_estale_for_replaced_file.py`, `old_repair_stays_wrong_after_upgrade.py`, `status_wait_never_ends_beside_old_repair.py`, `test_backup_copy.py`, `make_large_acl`, `MemoryKeyValueStore` | New variants or parameters. | The existing cases are unchanged. |
+
+### New tests
+
+Each new test of mounts asserts a result. The new tests of servers and edges were not all read.
+
+| Test | Concern |
+|---|---|
+| `kernels_smoke` in `test.sh` | Its guests run with `SCHED_IDLE` beside two other stages, with a timeout in wall time. They can fail on a busy machine. |
+| `prefetch_beside_lost_lock_stalls_mount.py` | Its limits of 10 s and 150 threads depend on the load. It counts threads once, after the calls, and so can miss the peak. |
+| `concurrent_changes_beside_lost_lock_give_eio.py` | 400 threads share probes whose timeout of 10 s gives `EIO`. It can fail under load. |
+| `remount_removes_unmount_hook.py --busy` | A restart of the hook is only printed, and the store decides. That is sufficient. |
+| `direct_append_gives_eintr.py` | It checks only errors. It reads no record, and does not check that the other appender and the follower still run. No mapping stores. |
+| `foreign_descriptor_passes_closed_ancestor.py`, `refused_lookup_detaches_file_mount.py`, `rename_of_replaced_directory_gives_enoent.py` | They pass if the race does not occur. The second only prints the result of `stat`. |
+| The three scripts of bug 3626 | They are races that must pass, while the journal names a remaining window. They can fail rarely. |
+| `ExtensionsBeyondTheGrantAndTheCreditSucceedAfterAnOutageOfAllServers` | It accepts `ENOSPC` for each call, so a change of the error to that would look like a fix. |
+
+The journal names remainders of bugs 3626, 3806, 3821 and 3840. This review saw no expected failure for them, and the README no longer lists bug 3626. Bugs 3465, 3466 and 3644 have moved from the README's open bugs to the limits. No fix was built for 3466.
