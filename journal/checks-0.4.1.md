@@ -144,7 +144,7 @@ No tester has tried the fixes of bugs 3605, 3607, 3623 to 3625, 3648 and 3688, n
 - A restarted unmount hook keeps a forked copy of the daemon's memory.
 - The files of bugs 3506, 3625 and 3688 name narrow remainders that were only read.
 - `waiting_calls_reach_protected_objects.py` once gave `ENODATA`, at a load average of 770. It passed 24 further runs. That is the right answer of a call that does not wait:
-  without the step that recalls the objects, exactly the nine reads of a readable object give it. The script now accepts it for those.
+  without the step that recalls the objects, exactly the nine reads of a readable object give it. The script now repeats a round in which such a read has returned during the partition.
 
 ## Three testers at 37811307
 

@@ -1,6 +1,6 @@
 # Bug 3626: a walk passes an ancestor that is being closed
 
-Status: fixed. It was the remainder of [bug 3624](bug-3624-acl-error-lets-walk-pass-closed-ancestor.md).
+Status: fixed, except for [bug 3810](bug-3810-check-from-beneath-covers-next-walk.md). It was the remainder of [bug 3624](bug-3624-acl-error-lets-walk-pass-closed-ancestor.md).
 
 Found by a developer (a model), with the script of that bug.
 
@@ -25,16 +25,12 @@ The trace also showed [bug 3800](bug-3800-foreign-descriptor-exempts-call.md).
 
 ## Fix
 
-1. No check of a directory is recorded from a local change until its thread has applied the reply. A later request that needs such a check, or reads that directory, first waits for that thread.
+1. The reply to a local change of a directory ends its checks, and none is recorded until the thread has applied that reply (see also bug 3809). A later request that needs such a check, or reads that directory, first waits for that thread.
 2. While the kernel's copy of a directory is unconfirmed and may grant a lost search permission, its name gets no timeout, and a LOOKUP that finds it withdraws the caller's check. The GETATTR that confirms the mode restores it.
 
 ## Failed attempt
 
 In commit a12bd63a, every reply that denied search left the caller unchecked. Calls without any race then gave `ESTALE` instead of `EACCES`, in seeds 3 and 4 of `tests/cluster/test_differential.py`.
-
-## What remains
-
-By the code, a caller that was checked beneath the directory can still hit those few instructions if it enters the directory without a lookup: by `..`, or as its working directory. No run has shown that.
 
 ## Tests
 

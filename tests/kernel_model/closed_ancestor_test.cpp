@@ -2,6 +2,7 @@
 // with that, and must not use the loosened mode.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -60,7 +61,8 @@ class ClosedAncestor : public testing::TestWithParam<int> {
       --thread_count_;
     });
     thread.user_id = user_id;
-    thread.system_call = fmt::format("{} 1 0 0 0 0 0", SYS_newfstatat);
+    thread.system_call =
+        fmt::format("{} 1 0 0 0 0 0", user_id == 0 ? SYS_fchmodat : SYS_newfstatat);
   }
 
   void join_threads() {
@@ -198,6 +200,48 @@ TEST_P(ClosedAncestor, AModeThatExistedOnlyWhileClosedAdmitsNoRequest) {
     EXPECT_THAT(set_attributes(*key_->inode, {}, FUSE_SET_ATTR_SIZE),
                 FailsWith(std::errc::permission_denied));
   });
+}
+
+// Bug 3809. A change through a descriptor is answered only once it is saved.
+TEST_P(ClosedAncestor, ACallFromBeneathSucceedsWhileTheChangeIsHeld) {
+  cluster_.run_for(90s);  // The directory is then no longer shared with the other client.
+  run_thread(0, [&] {
+    ASSERT_OK(change_mode(machine_, "d/public", 0775));  // The next change needs no lease.
+    ASSERT_OK(stat_path(machine_, kKeyPath));
+  });
+  cluster_.run_for(100ms);
+  cluster_.isolate_host(mount_.get_client().get_address());
+  bool has_returned = false;
+  start_thread(0, [&] {
+    machine_.scheduler.get_current_thread().system_call = fmt::format("{} 1 0 0 0 0 0", SYS_fchmod);
+    ASSERT_OK(set_attributes(*get_ancestor().inode, {.st_mode = 0700}, FUSE_SET_ATTR_MODE));
+    has_returned = true;
+  });
+  run_thread(kOtherUserId, [&] {
+    machine_.scheduler.sleep_for(10ms);
+    machine_.scheduler.get_current_thread().paths = {"keys"};
+    EXPECT_THAT(retry_if_stale([&](bool) { return fetch_attributes(*key_->parent->inode); }),
+                Succeeds());
+    EXPECT_FALSE(has_returned);
+    cluster_.heal_all_cuts();
+  });
+}
+
+// The first call starts beneath the ancestor. The second enters it without a lookup, as by "..",
+// while another thread is between the steps of AnIgnoredLookupReplyIsNoCheck.
+TEST_P(ClosedAncestor, ACheckFromBeneathCoversNoWalkThatOmitsTheGetattr) {
+  ASSERT_OK(remote_.set_attributes("/d/public", {.mode = 0700}));
+  ASSERT_OK(remote_.set_attributes("/d/public/keys/key", {.mode = 0644}));
+  bool has_reached_key = false;
+  run_thread(kOtherUserId, [&] {
+    ASSERT_OK(retry_if_stale([&](bool) { return fetch_attributes(*key_->parent->inode); }));
+    Inode& ancestor = *get_ancestor().inode;
+    const uint32_t invalid_mask = std::exchange(ancestor.invalid_mask, 0);
+    const bool has_passed = check_permission(ancestor, X_OK).has_value();
+    ancestor.invalid_mask = invalid_mask;
+    has_reached_key = has_passed && fetch_attributes(*key_->inode).has_value();
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_reached_key) << "bug 3810", "bug 3810");
 }
 
 INSTANTIATE_TEST_SUITE_P(Kernels, ClosedAncestor, testing::Values(kOldestVersion, kPruneVersion));

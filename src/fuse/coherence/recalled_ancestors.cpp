@@ -156,6 +156,20 @@ void RecalledAncestors::add_local_change(InodeId inode_id, InodeId parent_id,
   }
 }
 
+void RecalledAncestors::record_change_reply(pid_t thread_id) {
+  const auto changes = changed_ids_.find(thread_id);
+  if (changes == changed_ids_.end()) {
+    return;
+  }
+  for (const InodeId directory_id : changes->second) {
+    if (const auto entry = directories_.find(directory_id);
+        entry != directories_.end() && !entry->second.changing_thread_ids.empty()) {
+      entry->second.checks.clear();
+      entry->second.has_unapplied_reply = true;
+    }
+  }
+}
+
 void RecalledAncestors::finish_local_changes(pid_t thread_id, uint64_t sequence) {
   const auto changes = changed_ids_.extract(thread_id);
   if (!changes) {
@@ -169,6 +183,7 @@ void RecalledAncestors::finish_local_changes(pid_t thread_id, uint64_t sequence)
     Directory& directory = entry->second;
     if (std::erase(directory.changing_thread_ids, thread_id) != 0 &&
         directory.changing_thread_ids.empty()) {
+      directory.has_unapplied_reply = false;
       directory.applied_sequence = sequence;
       for (FormerState& state : directory.former_states) {
         state.applied_sequence = std::min(state.applied_sequence, sequence);
@@ -336,7 +351,7 @@ std::vector<RecalledAncestors::FormerState> RecalledAncestors::list_states_durin
 
 void RecalledAncestors::record_check(InodeId directory_id, CallerId caller_id, uint64_t sequence) {
   const auto directory = directories_.find(directory_id);
-  if (directory == directories_.end() || !directory->second.changing_thread_ids.empty()) {
+  if (directory == directories_.end() || directory->second.has_unapplied_reply) {
     return;
   }
   directory->second.wait_sequences.erase(caller_id);

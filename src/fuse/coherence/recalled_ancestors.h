@@ -84,10 +84,12 @@ class RecalledAncestors {
   void add_file(InodeId file_id, InodeId parent_id, const KernelAttributes& attributes,
                 uint32_t acl_hash, uint64_t sequence, uint64_t attribute_hash = 0);
   // Reports that this mount is about to change `access`, or to remove the object from `parent_id`.
-  // Walks can use the former state of a directory until the thread has applied its reply, so no
-  // check of that directory is recorded before finish_local_changes.
   void add_local_change(InodeId inode_id, InodeId parent_id, const proto::Access& access,
                         uint64_t sequence, pid_t thread_id);
+  // Walks can use the former state of a directory until the thread has applied its reply. So the
+  // earlier checks of that directory end with that reply, and none counts before
+  // finish_local_changes.
+  void record_change_reply(pid_t thread_id);
   void finish_local_changes(pid_t thread_id, uint64_t sequence);
   [[nodiscard]] std::vector<pid_t> list_changing_threads(InodeId directory_id) const;
   // Reports the leased state of a directory. `new_parent_id` is the target of a local move.
@@ -158,6 +160,7 @@ class RecalledAncestors {
     uint64_t recall_sequence = 0;
     uint64_t applied_sequence = 0;             // The largest among its former states.
     std::optional<InodeId> current_parent_id;  // Set once the state after the recall is known.
+    bool has_unapplied_reply = false;          // See record_change_reply.
     bool has_lost_search = false;              // That state admits fewer users than a former one.
     bool precedes_sweep = false;
   };

@@ -22,6 +22,7 @@ void ReplyTracker::record_reply(const Request& request, InodeId parent_id, Inode
   if (request.thread_id == 0) {
     return;
   }
+  inodes_.get_recalled_ancestors().record_change_reply(request.thread_id);
   last_replies_[request.thread_id] = {
       parent_id,
       child_id,

@@ -4,7 +4,7 @@ Trigger: a mount is partitioned beyond its lease. There, other users, who hold n
 start one call on their own tree. The names are cached, and the permission check of the object waits
 for the servers. Meanwhile the owner, on another mount, takes each object out of their reach, and
 then loosens it and sets a secret attribute.
-Expected: each call is denied or finds no file, or has the result from before those changes.
+Expected: each call is denied, or finds no file.
 With --control, the calls start after the partition has ended.
 """
 
@@ -21,6 +21,7 @@ from support.user_process import OTHER_USER_ID, USER_ID
 
 AT_FDCWD = -100
 OPENAT2_NUMBER = 437
+MAX_ROUND_COUNT = 3
 DENIALS = ("EACCES", "ENOENT", "EPERM")
 
 
@@ -70,7 +71,8 @@ CASES = [
 ]
 
 
-def run_case():
+def run_round():
+    """Returns the wrong results, and the names of the calls that returned during the partition."""
     with start_cluster("--servers=1", "--lease=12s", "--rtt=4ms", "-o", "busy_poll=0") as cluster:
         readers = [cluster.start_user_process(OTHER_USER_ID) for _ in CASES]
         paths = [cluster.get_path(1, f"{index}/public/object") for index in range(len(CASES))]
@@ -104,17 +106,26 @@ def run_case():
             change(cluster.get_path(0, index))
             os.fchmod(descriptor, mode)
             os.setxattr(descriptor, ATTRIBUTE_NAME, b"secret")
+        names = [f"{change.__name__} {call.__name__} {mode:o}" for change, call, mode, _ in CASES]
+        early_names = {name for name, reader in zip(names, readers) if reader.connection.poll()}
         cluster.heal_partitions()
         if IS_CONTROL:
             start_calls()
-        failures = {}
-        for reader, (change, call, mode, _) in zip(readers, CASES):
-            result = reader.get_result()
-            # A mount that still leases the object answers at once, before the attribute exists.
-            is_earlier_result = result == "ENODATA" and mode == 0o644 and not IS_CONTROL
-            if result not in DENIALS and not is_earlier_result:
-                failures[f"{change.__name__} {call.__name__} {mode:o}"] = result
-        return {}, failures
+        results = {name: reader.get_result() for name, reader in zip(names, readers)}
+        return {name: value for name, value in results.items() if value not in DENIALS}, early_names
+
+
+def run_case():
+    for _ in range(MAX_ROUND_COUNT):
+        failures, early_names = run_round()
+        # A mount that still leases a readable object answers at once, before the attribute exists.
+        # Such a round has missed its trigger, and does not count.
+        if not failures or any(
+            result != "ENODATA" or name not in early_names or not name.endswith("644")
+            for name, result in failures.items()
+        ):
+            break
+    return {}, failures
 
 
 run_reproducer(run_case)

@@ -4,6 +4,7 @@ Trigger: no fault, one mount, one user. The owner changes top from 0755 to 0750.
 renames its working directory top/old to top/new and back, while others call stat on both names.
 Expected: after each rename, getcwd returns the new path, as on ext4.
 With --move, top is private from the start, and the tree is moved within it instead of the chmod.
+With --exchange, both names exist, and the process exchanges them.
 With --control, top does not change.
 """
 
@@ -13,11 +14,19 @@ import sys
 import time
 
 from support.cluster import start_cluster
-from support.files import create_object, get_outcome
+from support.files import LIBC, create_object, get_outcome
 from support.runner import IS_CONTROL, run_reproducer
 from support.user_process import USER_ID
 
 DURATION_SECONDS = 5
+IS_EXCHANGE = "--exchange" in sys.argv
+AT_FDCWD = -100
+RENAME_EXCHANGE = 2
+
+
+def exchange_paths(source, target):
+    paths = (AT_FDCWD, source.encode(), AT_FDCWD, target.encode())
+    assert LIBC.renameat2(*paths, RENAME_EXCHANGE) == 0
 
 
 def rename_working_directory(tree_path):
@@ -26,7 +35,7 @@ def rename_working_directory(tree_path):
     os.chdir(f"{tree_path}/old")
     deadline = time.monotonic() + DURATION_SECONDS
     while time.monotonic() < deadline:
-        os.rename(*(f"{tree_path}/{name}" for name in names))
+        (exchange_paths if IS_EXCHANGE else os.rename)(*(f"{tree_path}/{name}" for name in names))
         names.reverse()
         time.sleep(0.002)
         counts[get_outcome(os.getcwd)] += 1
@@ -47,7 +56,7 @@ def run_case():
         top_path = cluster.get_path(0, "top")
         tree_path = f"{top_path}/tree"
         create_object(top_path, USER_ID, 0o700 if is_move else 0o755)
-        for name in ("tree", "tree/old", "archive"):
+        for name in ("tree", "tree/old", "archive", *["tree/new"] * IS_EXCHANGE):
             create_object(f"{top_path}/{name}", USER_ID, 0o755)
         if is_move and not IS_CONTROL:
             os.rename(tree_path, tree_path := f"{top_path}/archive/tree")
