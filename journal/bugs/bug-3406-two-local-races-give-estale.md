@@ -6,7 +6,7 @@ Found by a developer (a model), with variants of bug 3334. An independent tester
 
 ## Symptom
 
-While a process moved a directory into a closed one and back as fast as it could, up to 1 in 1,000 calls beneath it gave `ESTALE`. While it added and removed an ACL, about 1% did.
+While a process moved a directory into a closed one and back as fast as it could, up to 1 in 1,000 calls beneath it gave `ESTALE`. While it added and removed an ACL, about 1% did. The fix of bug 3626 has raised that share, from 0.2% to 1.4% in two runs of each build.
 
 ## Cause
 
@@ -15,10 +15,12 @@ permission check that has read the mode before the removal of an ACL.
 
 ## Attempts
 
-None was built. `ENOENT` would be a valid answer to the second race with a move. But the kernel turns that error from a LOOKUP into a creation, and unhashes the source of a
-RENAME. Letting the call pass would reopen bug 3029.
+The branch `attempt-3406` has two changes:
 
-The ACL race is harmless if the mode has not changed with the ACL. The mount keeps no history of the mode that would prove that, and a wrong guess exposes data.
+- After the second race with a move, a request on an object gets `ENOENT` if the name by which the restart has found it is absent. A LOOKUP or a change of entries cannot, because the kernel would apply that error to its own name.
+- The removal of an ACL restarts no permission check if the mode has never changed beside an ACL.
+
+With both, the script gave no `ESTALE` in 4 of 4 runs, and 1,000 seeds of the kernel model passed. It was too late for an independent test of this change to permission checks, so it is not merged.
 
 ## Tests
 

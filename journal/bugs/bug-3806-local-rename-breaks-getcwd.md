@@ -17,7 +17,7 @@ Names beneath a possibly closed ancestor have no timeout. A revalidation holds n
 For 10 to 20 s, the mount remembers the former name of such a directory. A LOOKUP of it whose stack shows a revalidation gets that directory, because its walk has found the dentry before the rename returned.
 That reply has no timeout, and does not count as a check of the caller.
 
-By the code, the race remains if the old name already has another dentry, as after an exchange. A LOOKUP does not name its dentry.
+The race remains if the old name has another dentry; see [bug 3811](bug-3811-local-exchange-breaks-getcwd.md).
 
 ## Tests
 
