@@ -20,11 +20,11 @@ store is the only evidence, so it is replaced after those marks are durable. The
 While a marked store exists, the member with the lowest `get_risk_level` leads, in place of the preferred one. A marked store serves only if no safer one can, and
 overwrites no safer one. It still precedes the repaired store, because it may be right.
 
-Only a repaired store causes marks, so the replacements end without a mark of the finished copies.
+Only a repaired store or a copy from a marked one causes marks, so the replacements end without a mark of the finished copies.
 
 ## Tests
 
-The three tests `RaftDamageWithWrongCopy.*` try all six positions of the stores. `tests/reproducers/core/old_repair_stays_wrong_after_upgrade.py --unattended` fails without the fix.
+The tests `RaftDamageWithWrongCopy.*` try all six positions of the stores. `tests/reproducers/core/old_repair_stays_wrong_after_upgrade.py --unattended` fails without the fix.
 
 ## Cost
 

@@ -15,7 +15,6 @@ A copy of a store that 0.4.0 has repaired wrongly lacks the same records after t
 | All replicas have the error, or none is a reference | No fix is possible. The log is compacted, so the replicas are the only record, and none of them is known to be right. |
 | The repaired store was replaced before all members were upgraded | The files of a wrong copy then differ from those of a right one only in their records. `fsck` compares them. |
 | The copy leads before its mark, during the upgrade, or while no safer store can lead | It cannot know that it is wrong, and refusing would stop every upgraded shard that has only copies running. |
-| The marked store is copied to an empty replica after the repaired one was replaced | The new store has no mark. This needs the marked store to lead. |
 | Release 0.3.0 has made the copy | It writes into the existing database, so the copy counts as a reference. |
 
 ## Attempts
@@ -26,7 +25,7 @@ changelog requires after the upgrade.
 ## Tests
 
 `RaftDamage.CopyOfAStoreWhoseOldRepairIsGoneIsReplaced` is an expected failure for the second case.
-`tests/reproducers/core/old_repair_stays_wrong_after_upgrade.py --copied` follows the operator's step.
+`tests/reproducers/core/old_repair_stays_wrong_after_upgrade.py --only-copies` follows the operator's step.
 
 ## Cost
 

@@ -69,6 +69,8 @@ class FollowerProgress {
   [[nodiscard]] uint64_t get_acknowledged_round() const { return acknowledged_round_; }
   [[nodiscard]] uint64_t get_silent_tick_count() const { return silent_tick_count_; }
   [[nodiscard]] bool is_responsive() const;
+  // A new leader counts each follower as responsive at first.
+  [[nodiscard]] bool has_answered() const { return process_id_ && is_responsive(); }
   // Whether the leader keeps the entries after get_replicated_index(), within its limit.
   [[nodiscard]] bool needs_log() const;
   [[nodiscard]] bool is_stopping() const { return is_stopping_; }

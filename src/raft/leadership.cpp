@@ -15,6 +15,8 @@ namespace {
 // A healthy follower has applied what the leader had applied this long ago.
 constexpr size_t kHealthyLagTicks = 10;
 constexpr uint64_t kMaxSuccessorSilentTicks = 5;
+// A follower that has reported no StoreHealth for this long runs release 0.3.0.
+constexpr uint64_t kHealthTimeoutTicks = 30;
 
 }  // namespace
 
@@ -27,6 +29,7 @@ Leadership::Leadership(RaftContext& context)
 }
 
 void Leadership::advance_tick() {
+  ++tick_count_;
   for (auto& [peer_id, follower] : followers_) {
     follower.advance_tick();
   }
@@ -206,9 +209,12 @@ bool Leadership::has_suspect_copy() const {
          });
 }
 
+// A leader of an earlier release would return the leadership to the preferred member.
 bool Leadership::has_safer_store(ServerId follower_id) const {
-  return contains_server(context_.get_membership().target_ids(), follower_id) &&
-         storage::get_risk_level(followers_.at(follower_id).get_store_origin()) <
+  const std::optional<proto::StoreHealth>& health = followers_.at(follower_id).get_store_health();
+  return health && health->has_origin() &&
+         contains_server(context_.get_membership().target_ids(), follower_id) &&
+         storage::get_risk_level(health->origin()) <
              storage::get_risk_level(context_.get_store_origin());
 }
 
@@ -262,7 +268,8 @@ bool Leadership::has_possible_successor() const {
            follower.is_responsive() && !follower.is_stopping() &&
            !follower.get_minimum_snapshot_index() &&
            (context_.get_store_origin() != proto::STORE_ORIGIN_SUSPECT_COPY ||
-            has_safer_store(follower_id));
+            has_safer_store(follower_id) ||
+            (!follower.get_store_health() && tick_count_ < kHealthTimeoutTicks));
   });
 }
 

@@ -80,6 +80,7 @@ class Leadership {
   RaftContext& context_;
   std::map<ServerId, FollowerProgress> followers_;
   std::optional<uint64_t> followers_version_;  // Of the membership that `followers_` reflects.
+  uint64_t tick_count_ = 0;
   uint64_t round_ = 0;
   uint64_t confirmation_round_ = 0;  // See advance_commit_index.
   bool is_round_requested_ = false;

@@ -108,6 +108,7 @@ void Recovery::answer_request(ServerId peer_id, const proto::RaftStatusRequest& 
   reply.set_is_leader(leadership != nullptr);
   reply.set_has_committed_in_term(leadership != nullptr && leadership->has_committed_in_term());
   reply.set_is_verified(is_verified_);
+  reply.set_awaits_evidence(!may_participate());
   reply.set_is_complete(log.get_hard_state().is_complete());
   reply.set_has_group_existed(has_group_existed());
   reply.set_has_lost_entries(has_lost_entries());
@@ -141,7 +142,8 @@ void Recovery::receive_reply(ServerId peer_id, uint64_t term, const proto::RaftS
       .is_verified = reply.is_verified(),
       .is_complete = reply.is_complete() && !is_peer_old,
       .has_group_existed = reply.has_group_existed(),
-      .has_lost_entries = reply.has_lost_entries() && !reply.is_complete()};
+      .has_lost_entries = reply.has_lost_entries() && !reply.is_complete(),
+      .awaits_evidence = reply.awaits_evidence()};
   evaluate_replies();
 }
 
@@ -214,6 +216,12 @@ void Recovery::evaluate_replies() {
     }
     return;
   }
+  // This member has lost the incarnations of its peers too, so only the others can tell an old
+  // disk.
+  if (has_lost_entries() && !has_current_leader_replied() &&
+      has_incomplete_majority(/*counts_uncertain_peers=*/true)) {
+    return;
+  }
   if (!has_data && context_.get_options().history == GroupHistory::kUnknown) {
     return;
   }
@@ -234,6 +242,17 @@ bool Recovery::has_lost_entries() const {
          !hard_state.is_complete();
 }
 
+// A present voter that has not replied is lost.
+bool Recovery::has_incomplete_majority(bool counts_uncertain_peers) const {
+  return has_present_majority(context_.get_membership(), [&](ServerId voter_id) {
+    return voter_id == context_.get_server_id()
+               ? !context_.get_log().get_hard_state().is_complete()
+               : !has_replied_with(voter_id, &PeerStatus::is_complete) ||
+                     (counts_uncertain_peers &&
+                      has_replied_with(voter_id, &PeerStatus::awaits_evidence));
+  });
+}
+
 const char* Recovery::find_data_loss(bool has_data, bool has_gap) const {
   if (!has_data && (has_group_existed() || std::ranges::any_of(replies_, [](const auto& reply) {
                       return reply.second.has_group_existed;
@@ -247,14 +266,7 @@ const char* Recovery::find_data_loss(bool has_data, bool has_gap) const {
       has_lost_entries() || std::ranges::any_of(replies_, [this](const auto& reply) {
         return reply.second.has_lost_entries && is_present(context_.get_membership(), reply.first);
       });
-  // A present voter that has not replied is lost.
-  const bool is_majority_incomplete =
-      has_present_majority(context_.get_membership(), [this](ServerId voter_id) {
-        return voter_id == context_.get_server_id()
-                   ? !context_.get_log().get_hard_state().is_complete()
-                   : !has_replied_with(voter_id, &PeerStatus::is_complete);
-      });
-  return may_retired_log_have_entries && is_majority_incomplete
+  return may_retired_log_have_entries && has_incomplete_majority(/*counts_uncertain_peers=*/false)
              ? "a majority of its replicas has lost log entries, at least one of them to damage"
              : nullptr;
 }

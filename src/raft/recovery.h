@@ -69,6 +69,7 @@ class Recovery {
     bool is_complete = false;
     bool has_group_existed = false;
     bool has_lost_entries = false;
+    bool awaits_evidence = false;
   };
 
   void start_round();
@@ -80,6 +81,8 @@ class Recovery {
 
   [[nodiscard]] bool has_group_existed() const;
   [[nodiscard]] bool has_lost_entries() const;
+  // An uncertain peer may still learn that its disk is old.
+  [[nodiscard]] bool has_incomplete_majority(bool counts_uncertain_peers) const;
   // Returns why the group must not continue from its best log, or null. `has_data` is whether any
   // member has both a log and a store. `has_gap` is whether this member has lost entries, and the
   // log of a peer without a store begins after the end of all others.

@@ -183,6 +183,7 @@ void ReplicatedStore::apply_snapshot_chunk(const proto::RaftSnapshotChunk& chunk
     on_applied = [this, on_flushed = std::move(on_applied)] { flush_in_background(on_flushed); };
   }
   StoreWriter::Write write{.batch = chunk.batch(), .on_written = std::move(on_applied)};
+  write.is_suspect_copy = chunk.is_suspect_copy();
   if (chunk.has_damaged_interval()) {
     PROBE("raft.snapshot_with_damage");
     write.damaged_interval = storage::decode_key_interval(chunk.damaged_interval());

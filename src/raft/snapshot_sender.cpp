@@ -152,13 +152,13 @@ bool SnapshotSender::awaits_repair(const Leadership& leadership) const {
   const bool has_ended =
       std::ranges::all_of(damage.get_intervals()->list_intervals(),
                           [&](const auto& interval) { return damage.is_unrepairable(interval); });
-  if (has_ended && damage.get_origin() != proto::STORE_ORIGIN_OLD_REPAIR) {
+  if (has_ended && !storage::needs_reference(damage.get_origin())) {
     return false;
   }
   // In two cases the repair does not end although all peers answer.
   bool is_repair_blocked = damage.needs_replacement();
   for (const auto& [peer_id, peer] : leadership.get_followers()) {
-    if (!peer.is_responsive() && is_present(context_.get_committed_membership(), peer_id) &&
+    if (!peer.has_answered() && is_present(context_.get_committed_membership(), peer_id) &&
         !context_.get_silence().is_lost(peer_id)) {
       return true;
     }
@@ -195,6 +195,7 @@ void SnapshotSender::send_chunk(ServerId follower_id, Transfer& transfer) {
   chunk.set_sequence(transfer.sequence);
   *chunk.mutable_position() = encode_log_position(transfer.stream.get_position());
   *chunk.mutable_membership() = context_.get_committed_membership();
+  chunk.set_is_suspect_copy(store_.get_damage().get_origin() == proto::STORE_ORIGIN_SUSPECT_COPY);
   *chunk.mutable_batch() = transfer.chunk->batch;
   if (const auto& interval = transfer.chunk->damaged_interval) {
     *chunk.mutable_damaged_interval() = storage::encode_key_interval(*interval);

@@ -72,11 +72,17 @@ void StoreRepairer::receive_reply(const proto::RaftRepairReply& reply) {
     return;
   }
   // Such a store may lack records, so it counts only once no other peer can have a copy.
-  if (!reply.has_origin() || reply.origin() == proto::STORE_ORIGIN_OLD_REPAIR) {
+  if (!reply.has_origin() || storage::needs_reference(reply.origin())) {
     const ServerId peer_id = attempt_->peer_ids.back();
     const bool is_repeated = !attempt_->deferred_ids.insert(peer_id).second;
     if (!is_repeated) {
-      attempt_->peer_ids.insert(attempt_->peer_ids.begin(), peer_id);
+      // The next peer is the last element. A suspect copy precedes those that were deferred.
+      auto& peer_ids = attempt_->peer_ids;
+      const auto is_deferred = [this](ServerId id) { return attempt_->deferred_ids.contains(id); };
+      peer_ids.insert(reply.origin() == proto::STORE_ORIGIN_SUSPECT_COPY
+                          ? std::find_if_not(peer_ids.begin(), peer_ids.end() - 1, is_deferred)
+                          : peer_ids.begin(),
+                      peer_id);
     }
     if (!is_repeated || attempt_->has_skipped_peer) {
       skip_peer(/*may_have_copy=*/false);

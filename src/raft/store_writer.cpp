@@ -14,6 +14,10 @@ void perform_write(storage::KeyValueStore& store, StoreWriter::Write& write) {
   if (write.erases_all) {
     store.erase_all();
   }
+  if (write.is_suspect_copy &&
+      store.get_damage().get_origin() != proto::STORE_ORIGIN_SUSPECT_COPY) {
+    store.get_damage().mark_as_suspect_copy();
+  }
   if (write.repaired_interval) {
     store.repair_interval(*write.repaired_interval, batch);
   } else {

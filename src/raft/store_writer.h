@@ -17,7 +17,8 @@ namespace epochfs::raft {
 class StoreWriter {
  public:
   struct Write {
-    bool erases_all = false;  // Before `batch` is applied.
+    bool erases_all = false;       // Before `batch` is applied.
+    bool is_suspect_copy = false;  // The store gets that mark before `batch`.
     proto::WriteBatch batch;
     // If set, `batch` is the whole content of this interval.
     std::optional<storage::KeyInterval> repaired_interval;

@@ -242,6 +242,46 @@ TEST_P(RaftDamageWithWrongCopy, CopyPrecedesTheOldRepairAndOverwritesNoReference
   EXPECT_EQ(group.get_store(reference_id).get_damage().get_origin(), proto::STORE_ORIGIN_LOG);
 }
 
+TEST_P(RaftDamageWithWrongCopy, ReferenceThatCrashesDuringTheFirstReplacementIsKept) {
+  ASSERT_TRUE(wait_for_origin(old_repair_id, proto::STORE_ORIGIN_UNKNOWN));
+  group.crash_member(reference_id);
+  group.get_world().run_for(5s);
+  EXPECT_FALSE(group.commit_batches(100, 1000));
+
+  group.start_member(reference_id);
+  expect_replaced_stores();
+}
+
+TEST_P(RaftDamageWithWrongCopy, CopySuppliesKeysAfterTheReferenceAndBeforeTheOldRepair) {
+  group.set_message_filter(
+      [](ServerId, proto::RaftMessage& message) { return !message.has_replacement_permit(); });
+  ASSERT_TRUE(wait_for_origin(copy_id, proto::STORE_ORIGIN_SUSPECT_COPY));
+  const auto repair_key = [&](ServerId member_id) {
+    group.get_store(member_id).get_damage().add_interval({keys[0], keys[2]});
+    return wait_for_damaged_count(0) && group.get_store(member_id).get_value(keys[0]);
+  };
+  EXPECT_TRUE(repair_key(old_repair_id));
+  EXPECT_FALSE(repair_key(reference_id));  // Only the copy still lacks the key.
+}
+
+TEST_P(RaftDamageWithWrongCopy, CopyDoesNotHandOverToAnEarlierRelease) {
+  ASSERT_TRUE(wait_for_origin(copy_id, proto::STORE_ORIGIN_SUSPECT_COPY));
+  for (const bool is_health_sent : {true, false}) {
+    group.set_message_filter([&](ServerId, proto::RaftMessage& message) {
+      if (!message.has_store_health() || message.sender_id() != reference_id) {
+        return true;
+      }
+      message.mutable_store_health()->clear_origin();
+      return is_health_sent;
+    });
+    group.crash_member(reference_id);
+    ASSERT_TRUE(group.get_world().run_until([&] { return group.is_serving(copy_id); }));
+    group.start_member(reference_id);
+    group.get_world().run_for(15s);
+    EXPECT_EQ(group.find_leader(), copy_id) << is_health_sent;
+  }
+}
+
 TEST_F(RaftDamage, CopyOfAStoreWhoseOldRepairIsGoneIsReplaced) {
   proto::WriteBatch erasure;
   erasure.add_writes()->set_key(keys[0]);

@@ -436,6 +436,40 @@ TEST_P(RaftRecoveryWithAnOutdatedMember, RetiredLogBesideAnEmptyDiskIsAwaited) {
   expect_all_batches();
 }
 
+TEST(RaftRecovery, RetiredLogBesideAnOldDiskThatOnlyTheLastMemberDetectsIsAwaited) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.crash_member(1);
+  const ReplicaDisk old_disk = group.copy_disk(1);
+  group.start_member(1);
+  ASSERT_TRUE(group.commit_batches(1));
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.get_world().run_for(1s);
+  group.crash_member(2);
+  ASSERT_TRUE(group.commit_batches(3));
+  group.crash_all_members();
+  const ReplicaDisk intact_disk = group.copy_disk(0);
+  group.replace_disk(0, {.has_retired_files = true});
+  group.replace_disk(1, old_disk);
+  group.isolate_members({2});
+  for (const ServerId member_id : {0, 1, 2}) {
+    group.start_member(member_id);
+  }
+  group.get_world().run_for(2s);
+  group.set_message_filter([](ServerId destination, proto::RaftMessage& message) {
+    return destination != 1 || message.sender_id() != 2;
+  });
+  group.get_world().run_for(2s);
+  group.set_message_filter({});
+  ASSERT_FALSE(group.wait_for_leader());
+
+  group.crash_member(0);
+  group.replace_disk(0, intact_disk);
+  group.start_member(0);
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(2), 4);
+}
+
 TEST_P(RaftRecoveryWithAnOutdatedMember, RetiredLogBesideALostMemberIsAwaited) {
   start_members({.store = intact_disk.store, .has_retired_files = true}, std::nullopt);
   ASSERT_FALSE(group.declare_members_lost({1}));

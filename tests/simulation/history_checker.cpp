@@ -214,8 +214,8 @@ class HistoryChecker {
   // P5 promises 80% of the capacity. Mutations that will be lost use space until then.
   [[nodiscard]] bool may_lack_space(const HistoryEvent& event, const CallEvent& call) const {
     const uint64_t common_bytes = model_.get_maximum_used_bytes(call.call);
-    uint64_t used_bytes = common_bytes + count_unreleased_bytes(event, call) +
-                          count_concurrently_released_bytes(event, call);
+    uint64_t used_bytes = common_bytes + std::max(count_unreleased_bytes(event, call),
+                                                  count_concurrently_released_bytes(event, call));
     for (const auto& [session_id, view] : private_views_) {
       if (view) {
         used_bytes +=

@@ -3,7 +3,8 @@
 Trigger: the steps of repair_loses_cached_table_block.py on release 0.4.0 leave server 1 without the
 records of one block. All servers are then upgraded. With --copied, server 2 has first copied that
 store, so the wrong stores are a majority. --unattended does the same, and omits the operator's
-step. With --control the repair drops nothing.
+step. With --only-copies server 1 has a copy too, so only that step can replace the stores. With
+--control the repair drops nothing.
 
 Expected: `fsck` blames no intact replica. After the step of docs/damage.md for the replicas that it
 still names, every replica has all files, and the wrong store is kept.
@@ -26,7 +27,8 @@ from support.processes import (
 from support.runner import IS_CONTROL, run_reproducer
 
 IS_UNATTENDED = "--unattended" in sys.argv
-IS_COPIED = "--copied" in sys.argv or IS_UNATTENDED
+HAS_ONLY_COPIES = "--only-copies" in sys.argv
+IS_COPIED = "--copied" in sys.argv or IS_UNATTENDED or HAS_ONLY_COPIES
 NAMES = [f"{directory}/{index}" for directory in range(30) for index in range(100)]
 DAMAGED_NAMES = ["10/50", "25/50"]
 
@@ -81,14 +83,15 @@ def copy_store_to_server_2(cluster):
     """The log is too short to require a copy, so this does what one would."""
     for name in ["server-1", "server-2"]:
         cluster.stop_node(name)
-    store_path = get_shard_path(cluster, 2) / "current/store"
-    shutil.rmtree(store_path)
-    shutil.copytree(
-        get_shard_path(cluster, 1) / "current/store",
-        store_path,
-        ignore=shutil.ignore_patterns("damaged-block-*"),
-        copy_function=shutil.copyfile,
-    )
+    for source_id, destination_id in [(1, 2), (2, 1)] if HAS_ONLY_COPIES else [(1, 2)]:
+        store_path = get_shard_path(cluster, destination_id) / "current/store"
+        shutil.rmtree(store_path)
+        shutil.copytree(
+            get_shard_path(cluster, source_id) / "current/store",
+            store_path,
+            ignore=shutil.ignore_patterns("damaged-block-*"),
+            copy_function=shutil.copyfile,
+        )
     for name in ["server-1", "server-2"]:
         cluster.start_node(name)
     cluster.wait_until_healthy()
@@ -127,7 +130,8 @@ def check_saved_files():
             cluster.start_node(name)
         drop_records_on_server_1(cluster)
         # The replacement is expected even if a compaction has happened to save the records.
-        print("blamed by release 0.4.0:", list_blamed_ids(cluster))
+        wrong_ids = list_blamed_ids(cluster)
+        print("blamed by release 0.4.0:", wrong_ids)
         if IS_COPIED:
             copy_store_to_server_2(cluster)
 
@@ -139,9 +143,12 @@ def check_saved_files():
             blamed_ids = list_blamed_ids(cluster)
             if 0 in blamed_ids:
                 return "server 0 is not blamed", f"blamed_ids={blamed_ids}"
-            replace_stores(cluster, blamed_ids)
+            if HAS_ONLY_COPIES and wrong_ids and blamed_ids != [1, 2]:
+                return "blamed_ids=[1, 2]", f"blamed_ids={blamed_ids}"
+            replace_stores(cluster, [1, 2] if HAS_ONLY_COPIES else blamed_ids)
         kept_path = get_shard_path(cluster, 1) / "damaged"
-        is_kept = wait_until(lambda: any(kept_path.glob("*/damaged-block-*")), 30)
+        kept_pattern = "*/*.sst" if HAS_ONLY_COPIES else "*/damaged-block-*"
+        is_kept = wait_until(lambda: any(kept_path.glob(kept_pattern)), 30)
         make_server_1_lead(cluster)
         cluster.restart_node("mount-0")
         diff_status, _ = run_with_timeout(["diff", "-rq", mount_path, reference_path], 40)

@@ -4,7 +4,7 @@ Trigger: server 2 misses one save, and servers 0 and 1 crash. The last 4 KiB blo
 server 0 then reads as zeros, and the MANIFEST of server 1 has a flipped bit. The log of server 1
 has the save and stays intact. With --control the log of server 0 has a flipped bit instead.
 
-Expected: another mount reads the saved file, or the shard does not start.
+Expected: another mount reads the saved file.
 """
 
 import os
@@ -55,9 +55,9 @@ def check_saved_file():
         flip_bit(max(cluster.get_data_path("server-1").glob("*/current/store/MANIFEST-*")), 20)
         for name in cluster.list_nodes("server"):
             cluster.start_node(name)
-        expected = "the saved data, or no healthy shard"
+        expected = "the saved data"
         if not wait_until(cluster.is_healthy, 60, 1):
-            return make_outcome(True, expected, "no healthy shard")
+            return make_outcome(False, expected, "no healthy shard")
         cluster.start_node("mount-1")
         print(run_epochfs("fsck", cluster.get_path(1), check=False).stdout, end="")
         path = cluster.get_path(1, "saved")
