@@ -2,7 +2,7 @@
 
 Status: fixed. It was a gap in the fix of [bug 3683](bug-3683-copy-of-a-wrong-store-stays-wrong.md).
 
-A reviewer (a model) read it, and a developer (a model) showed it in the Raft simulator.
+A reviewer (a model) read it, and an independent tester (a model) showed it.
 
 ## Symptom
 

@@ -1,12 +1,12 @@
-# Bug 3892: a passing read error beside an old disk loses saved data silently
+# Bug 3892: a passing read error beside an old disk abandons the only copy of saved data
 
 Status: fixed. It was a remainder of [bug 3884](bug-3884-read-error-beside-empty-disk-loses-saved-file.md).
 
-An independent tester (a model) read it, and a developer (a model) showed it in the Raft simulator.
+Found by an independent tester (a model).
 
 ## Symptom
 
-As in bug 3884, but the second replica has an old disk, which only the outdated third one can detect.
+As in bug 3884, but the second replica has an old disk, which only the outdated third one can detect. The intact log never moves back, and the shard waits for the operator.
 
 ## Cause
 
@@ -23,8 +23,7 @@ Each reply says whether its sender still awaits evidence. A member that has lost
 
 ## What remains
 
-A copy of a disk that no restart of its server has followed has the current incarnation, so no member can tell it from a current one. Beside a retired log, that is a majority
-of faulty disks, and looks exactly like one damaged log, with which the shard must start. The script's `--snapshot` has that case.
+See [bug 3894](bug-3894-read-error-beside-undetectable-old-disk.md).
 
 ## Cost
 

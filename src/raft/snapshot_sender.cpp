@@ -42,6 +42,7 @@ void SnapshotSender::advance_tick() {
 void SnapshotSender::update_transfers(Leadership* leadership) {
   if (leadership == nullptr) {
     transfers_.clear();
+    refused_ids_.clear();
     return;
   }
   const auto& followers = leadership->get_followers();
@@ -105,7 +106,17 @@ void SnapshotSender::update_transfer(const Leadership& leadership, ServerId foll
     found = transfers_.end();
   }
   if (found == transfers_.end()) {
-    if (!store_.can_create_snapshot() || may_have_better_store(follower, store_.get_damage())) {
+    if (!store_.can_create_snapshot()) {
+      return;
+    }
+    if (may_have_better_store(follower, store_.get_damage())) {
+      if (follower.get_store_health() && refused_ids_.insert(follower_id).second) {
+        spdlog::warn(
+            "shard_id={} server_id={}: the replica on server_id={} is too far behind for the log, "
+            "and is not overwritten, because its store may have records that this one lacks. See "
+            "damage.md",
+            context_.get_options().shard_id, context_.get_server_id(), follower_id);
+      }
       return;
     }
     found = transfers_

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "raft/leadership.h"
@@ -62,6 +63,7 @@ class SnapshotSender {
   ReplicatedStore& store_;
   Task on_ready_;
   std::map<ServerId, Transfer> transfers_;
+  std::set<ServerId> refused_ids_;  // The followers whose refusal this term has logged.
   uint64_t transfer_count_ = 0;
 };
 

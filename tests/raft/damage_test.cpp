@@ -240,6 +240,8 @@ TEST_P(RaftDamageWithWrongCopy, CopyPrecedesTheOldRepairAndOverwritesNoReference
   group.get_world().run_for(30s);
 
   EXPECT_EQ(group.get_store(reference_id).get_damage().get_origin(), proto::STORE_ORIGIN_LOG);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(group.get_batch_number(reference_id), 200) << "bug 3893",
+                          "bug 3893");
 }
 
 TEST_P(RaftDamageWithWrongCopy, ReferenceThatCrashesDuringTheFirstReplacementIsKept) {
