@@ -54,8 +54,8 @@ still be an overwrite that needs none, so it proceeds: one file at a time, after
 overdraft. With the overdraft exhausted, it proceeds only if the whole file is stored or preallocated.
 
 Such a write can sleep on its buffer with that space. The shard then waited for the timeout of its recall, so each `ENOSPC` of
-another mount took 12 s. If a release has probed the write as stalled, it now continues without the space, under the same limits. The
-wait remains while another file has such a write or the overdraft is exhausted, and for a stalled write into holes whose range is known.
+another mount took 12 s. If a release has probed the write as stalled, it now continues without the space, under the same limits. It
+keeps the space while another file has such a write or the overdraft is exhausted, and if its range is known. The mount then tells the shard not to wait for it.
 
 | Rejected | Reason |
 |---|---|

@@ -1,6 +1,6 @@
 # Bug 1070: a blocked asynchronous write delays each `ENOSPC` by 12 s
 
-Status: fixed. [Bug 3447](bug-3447-blocked-write-into-hole-delays-enospc.md) remains.
+Status: fixed. [Bug 3447](bug-3447-blocked-write-into-hole-delays-enospc.md) was its remainder.
 
 Found by a reviewer (a model).
 

@@ -77,6 +77,10 @@ void SpaceRecallHandler::finish_release(InodeId inode_id, const KeptPages& kept)
                    reservation.unknown_write_bytes);
   released.bytes += reservation.held_bytes - held_bytes;
   session_.grants.set_held_bytes(*inode, held_bytes);
+  for (PendingRecall& pending : recalls_) {
+    pending.has_stalled_write |=
+        kept.is_write_stalled && held_bytes != 0 && pending.shard_id == get_shard_id(inode_id);
+  }
 }
 
 void SpaceRecallHandler::schedule_answers() {
@@ -94,7 +98,7 @@ void SpaceRecallHandler::answer_recalls() {
     if (is_releasing_pages(shard_id, pending->recall_number)) {
       if (!std::ranges::all_of(blocking_requests_, &RequestOutcome::is_finished)) {
         PROBE("client.flush_confirmed_before_release");
-        confirm_flush(*pending);
+        confirm_flush(*pending, /*keeps_grant=*/false);
       }
       ++pending;
       continue;
@@ -103,17 +107,18 @@ void SpaceRecallHandler::answer_recalls() {
       session_.retry_all_operations();  // A refused operation may be waiting for that space.
       session_.grants.return_space(shard_id, released.mapped());
     }
-    confirm_flush(*pending);
+    confirm_flush(*pending, pending->has_stalled_write);
     pending = recalls_.erase(pending);
   }
 }
 
-void SpaceRecallHandler::confirm_flush(PendingRecall& pending) {
+void SpaceRecallHandler::confirm_flush(PendingRecall& pending, bool keeps_grant) {
   const Sequence sequence = session_.pipeline.get_accepted_sequence();
   session_.pipeline.request_flush(sequence);
   if (!pending.recall.flush_ids().empty()) {
     proto::ShardRequest request;
     request.mutable_space()->mutable_flush_ids()->Swap(pending.recall.mutable_flush_ids());
+    request.mutable_space()->set_keeps_grant(keeps_grant);
     session_.requester.send_request(std::move(request),
                                     {.shard_id = pending.shard_id, .after_sequence = sequence},
                                     [](const Result<proto::ShardReply>&) {});

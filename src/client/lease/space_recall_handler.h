@@ -45,13 +45,14 @@ class SpaceRecallHandler {
     ShardId shard_id = 0;
     uint64_t recall_number = 0;
     proto::SpaceRecall recall;
+    bool has_stalled_write = false;  // It holds space of the shard.
   };
 
   void start_release(InodeId inode_id);
   void finish_release(InodeId inode_id, const KeptPages& kept);
   void schedule_answers();
   void answer_recalls();
-  void confirm_flush(PendingRecall& pending);
+  void confirm_flush(PendingRecall& pending, bool keeps_grant);
 
   Dependencies session_;
   std::list<PendingRecall> recalls_;

@@ -15,6 +15,7 @@ namespace epochfs::client {
 struct KeptPages {
   std::vector<ByteRange> ranges;  // Their pages were not dropped.
   bool has_write = false;         // The call of the last reserve_write may still be running.
+  bool is_write_stalled = false;  // It has held the lock of the inode until a probe.
 };
 
 // The space that the write-back of a file's pages in the UpperCache may need. While a file has this

@@ -38,6 +38,7 @@ void PageCoherence::review_space_releases() {
         resizes_.has_held_lock(file_id) ||
         (resizes_.has_resize(file_id) &&
          !(*release->has_probed_lock && writes_.release_stalled_write(file_id)));
+    release->kept.is_write_stalled = release->kept.has_write && *release->has_probed_lock;
     release->on_done(release->kept);
     release = space_releases_.erase(release);
   }

@@ -75,7 +75,7 @@ void ShardLedger::report_server_limits(const std::vector<uint64_t>& capacity_byt
 void ShardLedger::handle_space_request(SessionId session_id, const proto::SpaceRequest& request,
                                        PeerResponder responder) {
   for (const uint64_t flush_id : request.flush_ids()) {
-    reclaimer_.record_flush(session_id, flush_id);
+    reclaimer_.record_flush(session_id, flush_id, request.keeps_grant());
   }
   Waiter waiter{.session_id = session_id,
                 .required_total = decode_space(request.required_total()),

@@ -58,10 +58,13 @@ void SpaceReclaimer::serve_requests() {
   }
 }
 
-void SpaceReclaimer::record_flush(SessionId session_id, uint64_t flush_id) {
+void SpaceReclaimer::record_flush(SessionId session_id, uint64_t flush_id, bool keeps_grant) {
   for (Request& request : requests_) {
     if (request.flush_id == flush_id && request.unflushed_session_ids.erase(session_id) != 0) {
       PROBE("space.flush_confirmed");
+      if (keeps_grant) {
+        request.recalled_totals.erase(session_id);
+      }
       on_changed_();
     }
   }

@@ -38,7 +38,8 @@ class SpaceReclaimer {
   // Must be called after each change to the accounts and each exchange with the pool.
   void serve_requests();
   // Reports that the shard has applied what the session had accepted when it received `flush_id`.
-  void record_flush(SessionId session_id, uint64_t flush_id);
+  // With `keeps_grant`, that recall no longer waits for the unused grant of the session.
+  void record_flush(SessionId session_id, uint64_t flush_id, bool keeps_grant);
   void set_erasure_pending(bool is_pending) { is_erasure_pending_ = is_pending; }
   void forget_holder(SessionId session_id);
   // The unused grants of the sessions that had expired at their latest recall.
