@@ -15,7 +15,9 @@ Such a handle is cached, because `fcntl` can remove `O_DIRECT`. So the daemon re
 ## Fix
 
 An append whose descriptor has `O_DIRECT` is admitted. The descriptor of an asynchronous call is unknown, so that is admitted if each cached handle of the file was opened with the flag.
-Reads and write-backs still wait for its WRITE, because the kernel uses the page cache if it cannot drop a page.
+Reads and write-backs still wait for its WRITE, because the kernel uses the page cache if it cannot drop a page. For the same reason it is still refused beside a mapping that may be writable.
+
+A reviewer (a model) suspected that the first version, which admitted it there too, reverted stores. It lost none of about 1,000 in two runs. [Bug 3823](bug-3823-store-equal-to-relocated-append-lost.md) has that mechanism.
 
 ## Tests
 
@@ -24,4 +26,4 @@ Reads and write-backs still wait for its WRITE, because the kernel uses the page
 ## Cost
 
 If `fcntl` has removed the flag before an asynchronous append, a mapping or splice can show that append as in [bug 3222](bug-3222-first-fault-shows-misplaced-append.md).
-An asynchronous append with `O_DIRECT` still gets `EINTR` while its mount also has the file open with plain `O_RDWR`.
+An append with `O_DIRECT` can still get `EINTR` beside such a mapping, or if its caller maps the file. So can an asynchronous one while its mount also has the file open with plain `O_RDWR`.

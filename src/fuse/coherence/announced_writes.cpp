@@ -193,12 +193,13 @@ Result<bool> WriteCoherence::prepare_announced_write(Request& request, client::O
       std::ranges::any_of(state.ungated_thread_ids,
                           [&](const auto& entry) { return entry.second != request.thread_id; }) ||
       (may_have_readers && may_have_storing_handle);
-  // With O_DIRECT the kernel copies into no page, unless it fails to drop one. The descriptor of an
-  // asynchronous call is unknown.
-  const bool may_copy_misplaced_data =
-      request.may_be_misplaced &&
-      !request.has_direct_flag.value_or(state.direct_flag_count != 0 &&
-                                        state.direct_flag_count == state.cached_handle_count);
+  // With O_DIRECT the kernel copies into no page, unless it fails to drop one, as it may beside
+  // stores. The descriptor of an asynchronous call is unknown.
+  const bool may_have_stores = request.needs_current_offset ||
+                               (may_have_storing_handle && state.ungated_thread_ids.contains(0));
+  const bool is_direct = request.has_direct_flag.value_or(
+      state.direct_flag_count != 0 && state.direct_flag_count == state.cached_handle_count);
+  const bool may_copy_misplaced_data = request.may_be_misplaced && (!is_direct || may_have_stores);
   if (may_copy_misplaced_data && (may_expose_copy || request.page_drop_count > kMaxDropCount)) {
     PROBE("fuse.append_refused");
     refuse_announced_write(request, inode_id, std::errc::interrupted);

@@ -2,7 +2,7 @@
 
 Each of two mounts appends aligned records, and a follower on the first reads the log with sendfile.
 With --mapping, the follower uses a read-only mapping. With --aio, the appends use io_submit.
-The control omits O_DIRECT.
+Expected: no call fails, and the log has each mount's records in order. The control omits O_DIRECT.
 """
 
 import collections
@@ -22,12 +22,17 @@ from support.runner import IS_CONTROL, run_reproducer
 RECORD_COUNT = 200
 
 
-def append_records(path, record_count):
+def make_record(letter, index):
+    return (letter + b"%07d" % index) * (PAGE_BYTES // 8)
+
+
+def append_records(path, record_count, letter):
     """Returns the count of each error. os.write would repeat a call after EINTR."""
     descriptor = os.open(path, os.O_WRONLY | os.O_APPEND | (0 if IS_CONTROL else os.O_DIRECT))
     record, errors = mmap.mmap(-1, PAGE_BYTES), collections.Counter()
     context = create_context()
-    for _ in range(record_count):
+    for index in range(record_count):
+        record[:] = make_record(letter, index)
         if "--aio" in sys.argv:
             if (result := submit_write(context, descriptor, record, 0)) < 0:
                 errors[errno.errorcode[-result]] += 1
@@ -55,8 +60,16 @@ def run_case():
         paths = [cluster.get_path(index, "log") for index in range(2)]
         write_file(paths[0], bytes(PAGE_BYTES))
         cluster.start_caller(follow_log, paths[0])
-        cluster.start_caller(append_records, paths[1], 1000 * RECORD_COUNT)
-        return {}, append_records(paths[0], RECORD_COUNT)
+        cluster.start_caller(append_records, paths[1], 1000 * RECORD_COUNT, b"r")
+        errors = append_records(paths[0], RECORD_COUNT, b"l")
+        with open(paths[1], "rb") as file:
+            content = file.read(os.fstat(file.fileno()).st_size)
+        counts, wrong_count = collections.Counter(), 0
+        for offset in range(PAGE_BYTES, len(content), PAGE_BYTES):
+            record = content[offset : offset + PAGE_BYTES]
+            wrong_count += record != make_record(record[:1], counts[record[:1]])
+            counts[record[:1]] += 1
+        return ({}, RECORD_COUNT, 0), (errors, counts[b"l"], wrong_count)
 
 
 run_reproducer(run_case)
