@@ -1,6 +1,6 @@
 # Bug 3220: an io_uring write with `RWF_NOAPPEND` is appended
 
-Status: open.
+Status: a limit of FUSE.
 
 Found by a developer (a model), in the fix of [bug 3006](bug-3006-io-uring-append-beside-copy-overwrites-records.md).
 
@@ -17,7 +17,7 @@ Its WRITE equals that of a plain append through that descriptor. The daemon refu
 
 `tests/reproducers/programs/io_uring_no_append_write_is_appended.py`
 
-## Rejected fix
+## Failed attempt
 
-Refusing every such WRITE is exact. It would give `ESTALE` to about half of the plain `O_APPEND` writes through io_uring beside another mount's appends, which never failed before. Loggers
-do not repeat a write after that error, so their lines would be lost.
+A build refused every such WRITE, and passed the script. But 51 of 100 plain `O_APPEND` writes through io_uring then failed with `ESTALE` beside another mount's appends, against none without it.
+Loggers do not repeat a write after that error, so their lines would be lost.
