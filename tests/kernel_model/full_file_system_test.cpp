@@ -462,6 +462,7 @@ TEST_P(FullFileSystem, ExtensionsBeyondTheGrantAndTheCreditSucceedAfterAnOutageO
     }
   });
   int error_count = 0;
+  bool has_outage_ended = false;  // Only then can the shard refuse the space.
   for (const File& file : files_) {
     start_thread([&] {
       const Semaphore::Guard lock(machine_.scheduler, file.get_inode().lock, /*is_exclusive=*/true);
@@ -472,14 +473,15 @@ TEST_P(FullFileSystem, ExtensionsBeyondTheGrantAndTheCreditSucceedAfterAnOutageO
       machine_.scheduler.get_current_thread().system_call =
           fmt::format("{} 0 0 0 0 0", SYS_ftruncate);
       const Result<void> result = truncate_file(file, kBlockBytes);
-      EXPECT_THAT(result, testing::AnyOf(Succeeds(), FailsWith(std::errc::io_error),
-                                         FailsWith(std::errc::no_space_on_device)));
-      error_count += !result && result.error().code == std::errc::io_error ? 1 : 0;
+      if (!result && !(has_outage_ended && result.error().code == std::errc::no_space_on_device)) {
+        ++error_count;
+      }
     });
   }
   cluster_.run_for(500ms);
   cluster_.crash_all_servers();
   cluster_.run_for(3 * cluster_.get_options().lease_duration);
+  has_outage_ended = true;
   cluster_.restart_all_servers();
   run_thread();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_count, 0) << "bug 1090", "bug 1090");

@@ -49,8 +49,8 @@ def measure_prefetch(cluster):
         future = executor.submit(measure_calls, cluster.get_path(0, "output/child"))
         for offset in range(0, TABLE_BYTES, 2 * PAGE_BYTES):
             os.posix_fadvise(descriptor, offset, PAGE_BYTES, os.POSIX_FADV_WILLNEED)
-    thread_count = read_status_field(cluster.pids["mount-0"], "Threads")
     longest_seconds, outcomes = future.result()
+    thread_count = read_status_field(cluster.pids["mount-0"], "Threads")  # Its pools never shrink.
     return make_outcome(
         longest_seconds < TIMEOUT_SECONDS
         and set(outcomes) == {"ok"}
