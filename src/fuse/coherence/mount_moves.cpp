@@ -1,8 +1,8 @@
-// Renames of a directory on this mount.
+// Renames on this mount.
 //
 // A revalidation holds no lock, so the kernel can move its dentry before the LOOKUP arrives. The
 // answer for the old name would then unhash that dentry, and detach the mounts beneath it; see
-// mount_points.cpp. So such a LOOKUP still finds the directory, unless its name has been reused.
+// mount_points.cpp. So such a LOOKUP still finds the object, unless its name has been reused.
 // With mounts, the rename is answered behind a fence, once each earlier revalidation has arrived.
 
 #include <algorithm>
@@ -24,8 +24,16 @@ constexpr Duration kFormerNameTimeout = std::chrono::seconds(10);
 // Must precede InodeTable::move_name. A name with a timeout is not revalidated.
 void NameCoherence::record_former_name(InodeId parent_id, std::string_view name) {
   const InodeId child_id = inodes_.get_dentry_child(parent_id, name);
-  if (child_id == 0 || !inodes_.find_inode(child_id)->is_directory ||
-      (inodes_.find_child(parent_id, name) && !inodes_.may_have_closed_path(parent_id))) {
+  if (child_id == 0) {
+    return;
+  }
+  // The kernel itself ends the timeout of a directory's name at a chmod.
+  const bool may_lack_timeout =
+      inodes_.may_have_closed_path(parent_id) ||
+      (inodes_.find_inode(child_id)->is_directory &&
+       (!inodes_.find_child(parent_id, name) ||
+        !inodes_.get_recalled_ancestors().list_former_states(child_id).empty()));
+  if (!may_lack_timeout) {
     return;
   }
   if (const TimePoint now = runtime_.get_time(); now >= former_name_sweep_time_) {
@@ -39,24 +47,34 @@ void NameCoherence::record_former_name(InodeId parent_id, std::string_view name)
 // kernel discards the reply and sends a new LOOKUP.
 Result<std::optional<EntryReply>> NameCoherence::revalidate_former_name(
     Request& request, client::Operation& operation, InodeId parent_id, std::string_view name) {
-  if (former_names_[0].empty() ||
+  if ((former_names_[0].empty() && former_names_[1].empty()) ||
       runtime_.get_time() > former_name_sweep_time_ + kFormerNameTimeout) {
     former_names_ = {};
     return std::nullopt;
   }
   const Key key{parent_id, get_entry_position(name)};
+  if (inodes_.get_dentry_child(parent_id, name) != 0) {
+    former_names_[0].erase(key);
+    former_names_[1].erase(key);
+  }
   const auto& names = former_names_[former_names_[0].contains(key) ? 0 : 1];
   const auto entry = names.find(key);
-  if (entry == names.end() || inodes_.find_inode(entry->second) == nullptr ||
-      inodes_.get_dentry_child(parent_id, name) != 0) {
+  if (entry == names.end() || inodes_.find_inode(entry->second) == nullptr) {
     return std::nullopt;
   }
-  const InodeId directory_id = entry->second;
+  const InodeId inode_id = entry->second;
+  // The size of a file must be leased, and must be that which the kernel has.
+  if (!inodes_.find_inode(inode_id)->is_directory) {
+    const std::optional<client::InodeView> file = operation.peek_attributes(inode_id);
+    if (!file || attributes_.would_resize(*file)) {
+      return std::nullopt;
+    }
+  }
   RETURN_IF_ERROR(requests_.read_system_call(request));  // The thread is then asleep.
   if (!is_revalidation_stack(read_kernel_stack(request.thread_id))) {
     return std::nullopt;
   }
-  const Result<client::InodeView> view = operation.get_access_attributes(directory_id);
+  const Result<client::InodeView> view = operation.get_access_attributes(inode_id);
   if (!view && view.error().code == client::kWouldBlock) {
     return tl::unexpected(view.error());
   }
@@ -64,7 +82,7 @@ Result<std::optional<EntryReply>> NameCoherence::revalidate_former_name(
     return std::nullopt;
   }
   record_lookup(*view);
-  replies_.invalidate_attributes(directory_id);
+  replies_.invalidate_attributes(inode_id);
   return EntryReply{.child = *view, .has_former_name = true};
 }
 
