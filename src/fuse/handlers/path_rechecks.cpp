@@ -302,7 +302,7 @@ Result<bool> may_have_used_loosened_mode(const FuseRequest& request, client::Ope
 }
 
 // Only the kernel can repeat the check for unknown credentials, so the call restarts once.
-Result<void> recheck_loosened_open(const FuseRequest& request, client::Operation& operation,
+Result<void> recheck_loosened_open(FuseRequest& request, client::Operation& operation,
                                    InodeId inode_id, uint32_t mask) {
   ASSIGN_OR_RETURN(const bool is_refused,
                    may_have_used_loosened_mode(request, operation, inode_id, mask));
@@ -312,6 +312,11 @@ Result<void> recheck_loosened_open(const FuseRequest& request, client::Operation
   uint64_t& sequence =
       get_recalled_ancestors(request).add_walk(get_caller_id(request)).open_restart_sequence;
   if (sequence > get_coherence(request).get_inodes().find_inode(inode_id)->access_sequence) {
+    return {};
+  }
+  // overlayfs also opens a lower file in getdents or fchmod, which the kernel does not restart.
+  RETURN_IF_ERROR(get_coherence(request).get_requests().read_system_call(request));
+  if (read_kernel_stack(request.thread_id).find("path_openat") == std::string::npos) {
     return {};
   }
   sequence = get_coherence(request).get_requests().allocate_sequence();
