@@ -189,6 +189,7 @@ An independent tester (a model) reported them, and a developer (a model) checked
 bug 3453 and by a remainder of the checker's bug 3361. Seed 3442517, from an earlier run, showed bug 3446.
 
 20,000 further seeds ran at 37811307: 16,000 plain ones from 38000000, 2,000 with suspends from 938000000 and 2,000 with snapshots from 1038000000. One failed, by the checker's bug 3886.
+2,000 plain ones from 38100000 passed with the fixes of bugs 3890 to 3892.
 
 ## Runs of test.sh
 

@@ -18,7 +18,7 @@ While a disk is full, a leader lets the chains of its shard grow by at most 256 
 
 ## Tests
 
-`OrphanOnAFullDisk.StoresSmallAclsOnlyUpToATotal`. The tester's script takes minutes, and is not in the repository.
+`OrphanOnAFullDisk.StoresSmallAclsOnlyUpToATotal`. The tester's script takes minutes, and is not in the repository. It passed one run with the fix.
 
 ## Cost
 
