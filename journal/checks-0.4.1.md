@@ -150,9 +150,9 @@ No tester has tried the fixes of bugs 3605, 3607, 3623 to 3625, 3648 and 3688, n
 
 | Part | Finds | What held | Not tried |
 |---|---|---|---|
-| A record of racing calls and their errors | Bugs 3808 and 3820, both regressions, and two of `getcwd` | About 900,000 calls through x86-64, i386 and io_uring, 40,000 of them on Linux 6.1 and 6.12; 42,000 saves beside crashes; about 450 faults, with 53 power losses. No saved data was lost, and each `fsck` was clean. The checker detected 179 of 179 falsified records. | Damage on several nodes, scale and waiting times. Errors beside a mount's crash were not judged. |
+| A record of racing calls and their errors | Bugs 3808 and 3820, both regressions, and 3860 and 3861 | About 900,000 calls through x86-64, i386 and io_uring, 40,000 of them on Linux 6.1 and 6.12; 42,000 saves beside crashes; about 450 faults, with 53 power losses. No saved data was lost, and each `fsck` was clean. The checker detected 179 of 179 falsified records. | Damage on several nodes, scale and waiting times. Errors beside a mount's crash were not judged. |
 | Clients, on three kernels, and the fixes that no tester had tried | Eight: bugs 3801, 3803 to 3807, 3821 and 3822. 0.4.0 passes the scripts of six. | About 90,000 path calls against tmpfs; 85,000 data calls; 139 reproducers with 32-bit calls | The fixes of 3607, 3648 and 3661 were only read; those of 3468 and 3469 were not tried. |
-| The operator's procedures, with the installed package | Seven: bugs 3884, 3885, 3887, 3888, 3900 and 3901, and a step of the manual. Four lost saved data, and 0.4.0 passes the scripts of two of those. | 176 runs of procedures, with 176,000 operations and 150 faults | Real systemd, power loss, a rejected epoch, copies without a plan, and releases before 0.3.0 |
+| The operator's procedures, with the installed package | Seven: bugs 3884, 3885, 3887 to 3889, 3900 and 3901. Four lost saved data, and 0.4.0 passes the scripts of two of those. | 176 runs of procedures, with 176,000 operations and 150 faults | Real systemd, power loss, a rejected epoch, copies without a plan, and releases before 0.3.0 |
 
 The record covers the promises B8 to B10, D1, D2, D4, D8, D10, D14, O1 to O5, O7 to O9, O12, A1, A2, A4, A7, A9, L1, L4, F13, X1, X6 and C8. It broke X1, O8 and O9.
 
@@ -161,6 +161,30 @@ The record covers the promises B8 to B10, D1, D2, D4, D8, D10, D14, O1 to O5, O7
 - After a killed extending write, another mount's `sendfile` and page faults used the old size for under 0.5 s, in 9 of 25 tries.
 - An io_uring write at a former size gave `ESTALE` shortly after a race. So did a 32-bit `rename` beside one exchange, and an io_uring `open` after moves of directories.
 - A restricted mount's `rename` twice gave `EACCES` instead of `ENOENT`, after its source's parent had moved.
+
+## Testers of the fixes at 9ce71d4f
+
+| Changes | Finds | What passed | Not tried |
+|---|---|---|---|
+| Paths, appends and unmounts | Bugs 3811 to 3813 and 3824, which 0.4.0 does not have | 800 rounds of git, make, three linkers, SQLite and overlays beside changes of ancestors; 36,000 random steps; 11 remounts, kills and unmounts on each of three kernels | The fixes of 3608, 3609, 3649, 3821 and 3840 were only read. |
+| Retired logs and marked copies, also at d14f4122 | Bugs 3892 to 3894, a remainder of 3900, and a reproduction of 3890 | 196 crashes beside faults of a minority of the disks, with 3 and 5 replicas. One of ten runs stopped on a server of 0.4.0 (bug 3688). | The fixes of 3888 and 3891 |
+
+No tester has tried the fixes of bugs 3447, 3822, 3823, 3860 and 3861.
+
+### Leads without a script
+
+- By the code, an edge's third retirement deletes the later retired log that it still awaits.
+- In a cut office, `epochfs status` once took over 8 s.
+
+## Developers' runs after 37811307
+
+| Check | Result |
+|---|---|
+| 20,000 new seeds of the kernel model, at 3007b80c | One failed. Seed 2006007701928 gives `EIO` for a load beside a stalled truncation. That matches limit 24, and was traced only in part. |
+| The testers' original scripts: kernels | 16 of 17 passed. One of bug 3003 exceeded its 400 s at a load average of 180, and passed in 202 s when repeated. |
+| The same: mounts | 18 of 19 passed. The other shows the open bug 3085. |
+| The same: storage and tools | All 32 passed in one run. In a later one, that of bug 3061 could not set up its case under load, and passed alone. |
+| 26 variants of the cluster file | 12 gave the expected map, and 14 were rejected with their cause. |
 
 ## Storage and tools, at 99e0b8ff
 
@@ -208,6 +232,7 @@ bug 3453 and by a remainder of the checker's bug 3361. Seed 3442517, from an ear
 | 17154c9d | Two seeds of the comparison with ext4 gave `ESTALE`, through a part of the fix of bug 3624 that was then undone (bug 3626). Beside other loads, two scripts could not set up their cases: that of bug 337 got no mount on shard 1, and that of bug 3061 no compaction. Both now repeat that step. |
 | 27995f1e | 1 failure, in 1,498 s with partly finished builds: a secret attribute was read once (bug 3626). |
 | 37811307 | Passed, in 1,700 s from a cold start. |
+| 9ce71d4f | Passed: 6,828 tests and 70 expected failures, in 2,346 s beside other builds. |
 
 The branch `release-0.4.0` (8d7ccda3) is not in this history, so its bugs 2400 and 2401 could not be compared with this code.
 
