@@ -1,6 +1,6 @@
 # Bug 3365: an extension that waits for space gives `EIO` after the lease
 
-Status: fixed, except for a race. It was the known limit of [bug 1090](bug-1090-waiting-truncation-keeps-stale-mapping.md).
+Status: fixed, except for a race, which is the limit of [bug 1090](bug-1090-waiting-truncation-keeps-stale-mapping.md).
 
 Found by a developer (a model), in seed 462 of `simulate_mounts` with a draft of the fix of bug 3056.
 

@@ -1,6 +1,6 @@
 # Bug 3468: a local write-back races with `F_SETLEASE`
 
-Status: partly fixed.
+Status: partly fixed. The rest is open.
 
 Found by a developer (a model), in the fix of [bug 3241](bug-3241-write-back-breaks-file-lease.md).
 
