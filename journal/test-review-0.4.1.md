@@ -421,3 +421,22 @@ Each new test of mounts asserts a result. The new tests of servers and edges wer
 | `ExtensionsBeyondTheGrantAndTheCreditSucceedAfterAnOutageOfAllServers` | It accepts `ENOSPC` for each call, so a change of the error to that would look like a fix. |
 
 The journal names remainders of bugs 3626, 3806, 3821 and 3840. This review saw no expected failure for them, and the README no longer lists bug 3626. Bugs 3465, 3466 and 3644 have moved from the README's open bugs to the limits. No fix was built for 3466.
+
+## Review of the tests after 96d0fb37
+
+A reviewer (a model), which wrote none of the changes, read each change to an existing test, checker or expected failure between 96d0fb37 and 8e6d60a2, and compared it with 37811307.
+It ran nothing, so each verdict comes from the code. No test was removed, and no state in `bugs.txt` became weaker.
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| a2c718db | `HistoryChecker`, bug 3886 | The larger of the two exemptions for `ENOSPC` counts, instead of their sum. | Stricter than at 96d0fb37. It is weaker than at 37811307 only for a release that overlaps the call, where the old rule was wrong. No test covers the maximum, which can reject a legal refusal if the two amounts are disjoint. |
+| 319d4b59 | `waiting_calls_reach_protected_objects.py` | `ENODATA` fails again. A round is repeated, at most twice, if its only failures are `ENODATA` from reads of a readable object that returned during the partition. | As strict as at 37811307: one round must meet the old condition, and any other wrong result fails at once. The setup can still miss its trigger, and three misses fail. |
+| a2c718db | `old_repair_stays_wrong_after_upgrade.py` | `--only-copies` is new, and the other variants are unchanged. | As strict as at 37811307. `--copied` still races with the automatic replacement, but the new variant needs the operator's step. It checks the blame only if 0.4.0 has blamed a replica, and its kept store is the one that the script has moved. |
+| 770a3696 | `ExtensionsBeyondTheGrantAndTheCreditSucceedAfterAnOutageOfAllServers` | Each error counts for bug 1090, except `ENOSPC` after the outage. | Added after 37811307. Stricter for `ENOSPC` during the outage. Weaker than at 96d0fb37 for any third error, such as `EINTR`: it failed the test, and now counts as the expected failure. |
+| 770a3696 | `prefetch_beside_lost_lock_stalls_mount.py` | It counts threads after `future.result()`. | Equal. The executor had already waited for that result. |
+| a2c718db | `zeroed_log_tail_and_damaged_store_lose_saved_file.py` | The shard must start. | Stricter. |
+| 0fd9537d | `direct_append_gives_eintr.py` | It also checks the content and order of the records. | Stricter. No variant stores to a mapping, so none covers that commit's refusal. |
+| 388b51dc | `CopyPrecedesTheOldRepairAndOverwritesNoReference` | It has the expected failure of bug 3893. | Stricter. Its assertions remain. |
+| 319d4b59 | The fixture `ClosedAncestor` | Root's threads have the number of `fchmodat`. | Added after 37811307. No assertion changes. The new expected failure covers only the first of the two cases of bug 3810. |
+| 319d4b59, cd7b8840 | `local_rename_after_chmod_breaks_getcwd.py`, `rootless_overlay_gives_eacces_after_chmod.py` | Each has one more variant. | The old variants have the same assertions. |
+| 3007b80c | `blocked_write_into_hole_delays_enospc.py` | `open` became `fixed`. | Stricter. The script is unchanged. |

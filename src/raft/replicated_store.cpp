@@ -183,7 +183,6 @@ void ReplicatedStore::apply_snapshot_chunk(const proto::RaftSnapshotChunk& chunk
     on_applied = [this, on_flushed = std::move(on_applied)] { flush_in_background(on_flushed); };
   }
   StoreWriter::Write write{.batch = chunk.batch(), .on_written = std::move(on_applied)};
-  write.is_suspect_copy = chunk.is_suspect_copy();
   if (chunk.has_damaged_interval()) {
     PROBE("raft.snapshot_with_damage");
     write.damaged_interval = storage::decode_key_interval(chunk.damaged_interval());
@@ -191,14 +190,16 @@ void ReplicatedStore::apply_snapshot_chunk(const proto::RaftSnapshotChunk& chunk
   writer_.add_write(std::move(write));
 }
 
-void ReplicatedStore::finish_snapshot(LogPosition position, Task on_installed) {
+void ReplicatedStore::finish_snapshot(LogPosition position, bool is_suspect_copy,
+                                      Task on_installed) {
   Task on_flushed = [this, position, on_installed = std::move(on_installed)] {
     context_.get_log().set_base_position(position);
     context_.set_applied_position(position);
     submitted_index_ = position.index;
     on_installed();
   };
-  writer_.add_write({.batch = add_store_record({}, position),
+  writer_.add_write({.is_suspect_copy = is_suspect_copy,
+                     .batch = add_store_record({}, position),
                      .on_written = [this, on_flushed = std::move(on_flushed)] {
                        flush_in_background(on_flushed);
                      }});

@@ -78,7 +78,7 @@ class ReplicatedStore {
   // log stays as it is until then, because it determines the member's votes.
   void begin_snapshot();
   void apply_snapshot_chunk(const proto::RaftSnapshotChunk& chunk, Task on_applied);
-  void finish_snapshot(LogPosition position, Task on_installed);
+  void finish_snapshot(LogPosition position, bool is_suspect_copy, Task on_installed);
 
   // Makes the applied batches durable without blocking the runtime.
   void flush_in_background(Task on_flushed) { writer_.flush_in_background(std::move(on_flushed)); }

@@ -34,7 +34,7 @@ void SnapshotReceiver::receive_chunk(ServerId leader_id, const proto::RaftSnapsh
     position_ = decode_log_position(chunk.position());
     context_.adopt_committed_membership(chunk.membership());
     if (chunk.batch().writes().empty()) {
-      finish_transfer(leader_id);
+      finish_transfer(leader_id, chunk.is_suspect_copy());
       return;
     }
     state_ = State::kWriting;
@@ -66,9 +66,9 @@ void SnapshotReceiver::begin_transfer(const proto::RaftSnapshotChunk& chunk) {
   store_.begin_snapshot();
 }
 
-void SnapshotReceiver::finish_transfer(ServerId leader_id) {
+void SnapshotReceiver::finish_transfer(ServerId leader_id, bool is_suspect_copy) {
   state_ = State::kWriting;
-  store_.finish_snapshot(position_, [this, leader_id] {
+  store_.finish_snapshot(position_, is_suspect_copy, [this, leader_id] {
     PROBE("raft.snapshot_installed");
     finish_write(leader_id, State::kFinished);
   });

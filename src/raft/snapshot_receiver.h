@@ -23,7 +23,7 @@ class SnapshotReceiver {
   using TransferKey = std::pair<uint64_t, uint64_t>;  // Term and transfer id.
 
   void begin_transfer(const proto::RaftSnapshotChunk& chunk);
-  void finish_transfer(ServerId leader_id);
+  void finish_transfer(ServerId leader_id, bool is_suspect_copy);
   void finish_write(ServerId leader_id, State next_state);
   void send_reply(ServerId leader_id);
 

@@ -29,6 +29,19 @@ bool may_have_better_store(const FollowerProgress& follower,
              storage::get_risk_level(damage.get_origin());
 }
 
+// Without a reference in the shard, the mark on a copy of a repaired one would never end. A
+// store whose health is still unknown may be one.
+bool is_copy_suspect(const Leadership& leadership, const storage::DamageRegistry& damage) {
+  return damage.get_origin() == proto::STORE_ORIGIN_SUSPECT_COPY ||
+         (damage.get_origin() == proto::STORE_ORIGIN_OLD_REPAIR &&
+          std::ranges::any_of(leadership.get_followers(), [](const auto& element) {
+            const FollowerProgress& follower = element.second;
+            return follower.has_own_store() &&
+                   (!follower.get_store_health() ||
+                    follower.get_store_origin() == proto::STORE_ORIGIN_LOG);
+          }));
+}
+
 }  // namespace
 
 void SnapshotSender::advance_tick() {
@@ -146,11 +159,11 @@ void SnapshotSender::update_transfer(const Leadership& leadership, ServerId foll
           context_.get_options().shard_id, context_.get_server_id(), follower_id);
     }
   } else if (transfer.chunk && !was_read) {
-    send_chunk(follower_id, transfer);
+    send_chunk(leadership, follower_id, transfer);
   } else if (transfer.chunk && transfer.elapsed_ticks >= kChunkTimeoutTicks &&
              follower.get_silent_tick_count() <= 1) {
     PROBE("raft.snapshot_chunk_repeated");
-    send_chunk(follower_id, transfer);
+    send_chunk(leadership, follower_id, transfer);
   }
   follower.set_snapshot_index(transfer.stream.get_position().index);
 }
@@ -200,13 +213,14 @@ void SnapshotSender::read_next_chunk(Transfer& transfer) {
   transfer.sent_bytes += size_bytes;
 }
 
-void SnapshotSender::send_chunk(ServerId follower_id, Transfer& transfer) {
+void SnapshotSender::send_chunk(const Leadership& leadership, ServerId follower_id,
+                                Transfer& transfer) {
   proto::RaftSnapshotChunk& chunk = *context_.add_message(follower_id).mutable_snapshot_chunk();
   chunk.set_transfer_id(transfer.transfer_id);
   chunk.set_sequence(transfer.sequence);
   *chunk.mutable_position() = encode_log_position(transfer.stream.get_position());
   *chunk.mutable_membership() = context_.get_committed_membership();
-  chunk.set_is_suspect_copy(store_.get_damage().get_origin() == proto::STORE_ORIGIN_SUSPECT_COPY);
+  chunk.set_is_suspect_copy(is_copy_suspect(leadership, store_.get_damage()));
   *chunk.mutable_batch() = transfer.chunk->batch;
   if (const auto& interval = transfer.chunk->damaged_interval) {
     *chunk.mutable_damaged_interval() = storage::encode_key_interval(*interval);

@@ -57,7 +57,7 @@ class SnapshotSender {
   [[nodiscard]] bool is_log_long() const;
   [[nodiscard]] bool is_throttled(ServerId follower_id, const Transfer& transfer) const;
   void read_next_chunk(Transfer& transfer);
-  void send_chunk(ServerId follower_id, Transfer& transfer);
+  void send_chunk(const Leadership& leadership, ServerId follower_id, Transfer& transfer);
 
   RaftContext& context_;
   ReplicatedStore& store_;

@@ -244,6 +244,35 @@ TEST_P(RaftDamageWithWrongCopy, CopyPrecedesTheOldRepairAndOverwritesNoReference
                           "bug 3893");
 }
 
+TEST_P(RaftDamageWithWrongCopy, CopyOfTheOldRepairOverwritesNoReference) {
+  ASSERT_TRUE(wait_for_origin(copy_id, proto::STORE_ORIGIN_SUSPECT_COPY));
+  group.isolate_members({reference_id});
+  group.get_world().run_for(10s);
+  ASSERT_TRUE(group.commit_batches(100, 1000));
+  group.isolate_members({});
+  group.get_world().run_for(10s);
+
+  size_t last_chunk_count = 0;
+  group.set_message_filter([&](ServerId, proto::RaftMessage& message) {
+    const bool is_last_chunk =
+        message.has_snapshot_chunk() && message.snapshot_chunk().batch().writes().empty();
+    last_chunk_count += is_last_chunk ? 1 : 0;
+    return !is_last_chunk;
+  });
+  group.crash_member(copy_id);
+  group.replace_disk(copy_id, {});
+  group.start_member(copy_id);
+  ASSERT_TRUE(group.get_world().run_until([&] { return last_chunk_count > 0; }, 1min));
+  // A marked store is retired instead of deleted when its transfer restarts.
+  EXPECT_EQ(group.get_store(copy_id).get_damage().get_origin(), proto::STORE_ORIGIN_UNKNOWN);
+
+  group.set_message_filter([](ServerId, proto::RaftMessage&) { return true; });
+  group.get_world().run_for(1min);
+  EXPECT_EQ(group.get_store(copy_id).get_damage().get_origin(), proto::STORE_ORIGIN_SUSPECT_COPY);
+  EXPECT_EQ(group.get_store(reference_id).get_damage().get_origin(), proto::STORE_ORIGIN_LOG);
+  EXPECT_TRUE(group.get_store(reference_id).get_value(keys[0]));
+}
+
 TEST_P(RaftDamageWithWrongCopy, ReferenceThatCrashesDuringTheFirstReplacementIsKept) {
   ASSERT_TRUE(wait_for_origin(old_repair_id, proto::STORE_ORIGIN_UNKNOWN));
   group.crash_member(reference_id);
