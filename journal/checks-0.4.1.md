@@ -169,12 +169,13 @@ The record covers the promises B8 to B10, D1, D2, D4, D8, D10, D14, O1 to O5, O7
 | Paths, appends and unmounts | Bugs 3811 to 3813 and 3824, which 0.4.0 does not have | 800 rounds of git, make, three linkers, SQLite and overlays beside changes of ancestors; 36,000 random steps; 11 remounts, kills and unmounts on each of three kernels | The fixes of 3608, 3609, 3649, 3821 and 3840 were only read. |
 | Retired logs and marked copies, also at d14f4122 | Bugs 3892 to 3894, a remainder of 3900, and a reproduction of 3890 | 196 crashes beside faults of a minority of the disks, with 3 and 5 replicas. One of ten runs stopped on a server of 0.4.0 (bug 3688). | The fixes of 3888 and 3891 |
 
-No tester has tried the fixes of bugs 3447, 3822, 3823, 3860 and 3861.
+No tester has tried the fixes of bugs 3447, 3822, 3823, 3860, 3861 and 3902.
 
 ### Leads without a script
 
 - By the code, an edge's third retirement deletes the later retired log that it still awaits.
 - In a cut office, `epochfs status` once took over 8 s.
+- By the code, the `ESTALE` of bug 3809 remains if the held change ends between a call's restart and its retry. The fix of bug 3447 ends the wait for a session's whole grant.
 
 ## Developers' runs after 37811307
 
@@ -233,6 +234,8 @@ bug 3453 and by a remainder of the checker's bug 3361. Seed 3442517, from an ear
 | 27995f1e | 1 failure, in 1,498 s with partly finished builds: a secret attribute was read once (bug 3626). |
 | 37811307 | Passed, in 1,700 s from a cold start. |
 | 9ce71d4f | Passed: 6,828 tests and 70 expected failures, in 2,346 s beside other builds. |
+| 8e6d60a2 | Cancelled during `tidy`, for the fix of bug 3902. |
+| 0a32b53d | Passed: 6,916 tests and 73 expected failures, in 1,735 s with nearly finished builds. |
 
 The branch `release-0.4.0` (8d7ccda3) is not in this history, so its bugs 2400 and 2401 could not be compared with this code.
 
@@ -250,7 +253,7 @@ on an otherwise idle machine with 32 vCPUs of an AMD EPYC. The figures are the m
 
 The differences are within the noise. The cluster has edges; bug 3004 records what `close` now costs without them.
 
-A later comparison, by the same method, shows a cost. The host contended the slowest run of 17154c9d.
+Later comparisons, by the same method, show a cost. The host contended the slowest runs of 17154c9d and 8e6d60a2.
 
 | Phase | edc627d0 | 17154c9d |
 |---|---|---|
@@ -259,4 +262,11 @@ A later comparison, by the same method, shows a cost. The host contended the slo
 | Total | 145.9 (143.4 to 153.7) | 168.7 (166.3 to 206.1) |
 | Total over that on ext4 | 2.80 (2.79 to 2.99) | 3.20 (3.13 to 3.86) |
 
-Unpacking takes 26% longer, and the whole job 16%. No profile shows which fix costs that.
+| Phase | edc627d0 | 8e6d60a2 |
+|---|---|---|
+| Unpack | 93.6 (92.2 to 94.3) | 113.3 (108.1 to 152.0) |
+| Build | 37.1 (32.0 to 37.2) | 37.1 (35.7 to 38.4) |
+| Total | 153.8 (148.6 to 157.7) | 175.6 (171.2 to 210.7) |
+| Total over that on ext4 | 2.94 (2.91 to 3.10) | 3.45 (3.29 to 3.81) |
+
+At 8e6d60a2, unpacking takes 21% longer, and the whole job 14%. No profile shows which fix costs that.

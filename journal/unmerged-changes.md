@@ -27,3 +27,8 @@ The same command restores `tester-racing-recorders`, which checks locks, access 
 [bug 410](bugs/bug-410-preempted-read-returns-padding.md). The latter also has early versions of changes that are merged.
 
 `tester-racing-history` has both recorders, and a later one that judges racing calls. `tester-lost-lock-prefetch` has the script that showed bug 3703.
+
+`tester-racing-errors` has the latest recorders, which also judge errors; `tests/record_checker/run_all.py` runs them. `tester-path-fuzzers`, `tester-client-fixes` and
+`tester-operator-procedures` have the other testers' random tests and procedures.
+
+`attempt-1090`, `attempt-3220` and `attempt-3222` are the failed attempts at those bugs. `attempt-3406` passed its script, but has had no review and no tester.

@@ -15,7 +15,7 @@ permission check that has read the mode before the removal of an ACL.
 
 ## Attempts
 
-The branch `attempt-3406` has two changes:
+The [unmerged change](../unmerged-changes.md) `attempt-3406` has two changes:
 
 - After the second race with a move, a request on an object gets `ENOENT` if the name by which the restart has found it is absent. A LOOKUP or a change of entries cannot, because the kernel would apply that error to its own name.
 - The removal of an ACL restarts no permission check if the mode has never changed beside an ACL.
