@@ -75,7 +75,7 @@ The checker is among the [unmerged changes](unmerged-changes.md). Its limits: no
 | `close`, appends and write-backs, at 8bd7dca6 | Bugs 3241 and 3332 to 3334, all caused by fixes | A path fuzzer, mapped stores with a kill, three linkers, SQLite | `umount`, `sync`, Linux 6.12, 32-bit programs, and the changes of `..` |
 | Permissions, suspend and cuts, at 8bd7dca6 | Bugs 3334 and 3335, both caused by fixes | One run each of suspends, revocations, five cuts and the rolling upgrade from 0.4.0 | Denials by group; epochs that a mount supplies while a shard is stopped |
 
-pjdfstest, fsx and 20,000 new seeds of the kernel model have not run.
+pjdfstest, fsx and 20,000 new seeds of the kernel model did not run on these commits.
 
 ### Leads without a script
 
@@ -186,6 +186,17 @@ No tester has tried the fixes of bugs 3447, 3822, 3823, 3860, 3861 and 3902.
 | The same: mounts | 18 of 19 passed. The other shows the open bug 3085. |
 | The same: storage and tools | All 32 passed in one run. In a later one, that of bug 3061 could not set up its case under load, and passed alone. |
 | 26 variants of the cluster file | 12 gave the expected map, and 14 were rejected with their cause. |
+
+## After the last change, at 0a32b53d
+
+A developer (a model) ran each of these once, at the same time.
+
+| Check | Result |
+|---|---|
+| The promise checker for 300 s without `sync`, seeds 9401 to 9404: `--edges 3`, `--edges 0`, `--capacity 48MiB` and `--spares 4` | All four passed, with 58,680 mutations. |
+| pjdfstest 85a8aea | All 8,827 checks passed. |
+| fsx (xfstests 51346b3c) for 240 s on each of two mounts, while the other read its file | 73,891 operations without a mismatch |
+| `quickstart.sh` and `scripts/package.sh` in a fresh clone | Both succeeded. That package was not installed. |
 
 ## Storage and tools, at 99e0b8ff
 
