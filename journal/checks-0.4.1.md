@@ -198,6 +198,15 @@ A developer (a model) ran each of these once, at the same time.
 | fsx (xfstests 51346b3c) for 240 s on each of two mounts, while the other read its file | 73,891 operations without a mismatch |
 | `quickstart.sh` and `scripts/package.sh` in a fresh clone | Both succeeded. That package was not installed. |
 
+An independent tester (a model) checked new records on Linux 7.3, with about 226,000 calls. It found no lost save, reordering, wrong data or exposure, and one false error: bug 3903.
+Four histories had 10,142 saves of six kinds and 37 rounds of power loss. With `close=async` and no edges, that checker reported seven violations, as it should.
+The records cover the promises B8, B9, D1, D2 in part, D4, D8, D10, D14, O1 to O5, O7, O8, O12, L1, L4, A1, A4, A7, A8, C4, C8, F13, X1, X5 to X7, R1, R2, R13, R14, M1 and M7.
+Errors of overlapping calls were only counted.
+
+Six runs failed. Two showed bug 3903, and one of those also an `EINTR` like that of bug 3824. In one, a mount slept beyond its lease, lost a mapped store as documented,
+and gave `EIO` for longer than the checker allowed; why its discard was noticed only after 6 s is unknown. Three were errors of the harness.
+A lead: a mount that has just been revoked sometimes gives `EIO` before `EACCES`.
+
 ## Storage and tools, at 99e0b8ff
 
 A developer (a model) ran these.
