@@ -8,7 +8,7 @@ import subprocess
 from contextlib import contextmanager
 
 import pytest
-from harness import EPOCHFS, TIMEOUT_SECONDS, list_mount_points, run_epochfs, wait_until
+from harness import EPOCHFS, TIMEOUT_SECONDS, run_epochfs, wait_until
 
 KERNEL_RELEASE = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 USER_ID = 4321
@@ -33,6 +33,12 @@ def make_mount_command(cluster, path):
     ]
 
 
+def is_mount_ready(state_directory):
+    """The daemon writes this file last in its start. The mount table lists the mount earlier."""
+    path = state_directory / "mount-path"
+    return path.exists() and path.stat().st_size > 0
+
+
 @contextmanager
 def add_mount(cluster, directory, options, prefix=()):
     """Yields one more mount of `cluster`. Its mount point and state are in `directory`."""
@@ -41,7 +47,7 @@ def add_mount(cluster, directory, options, prefix=()):
     command = [*prefix, *make_mount_command(cluster, path), "--foreground", "-o", options]
     with subprocess.Popen(command) as daemon:
         try:
-            wait_until(lambda: daemon.poll() is not None or list_mount_points(directory))
+            wait_until(lambda: daemon.poll() is not None or is_mount_ready(directory / "state"))
             assert daemon.returncode is None
             yield path
         finally:

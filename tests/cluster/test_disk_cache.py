@@ -26,6 +26,8 @@ def test_records_are_shared_in_an_office_and_survive_a_restart(start_cluster):
         (cluster.mounts[0] / path).write_bytes(content)
     cluster.down()
     cluster.up()
+    # A new leader does not know which pages the office has, so wait for the preferred leaders.
+    cluster.run_admin("status", "--wait=1min")
 
     def measure_download_bytes(mount_index):
         for path, content in contents.items():

@@ -12,7 +12,13 @@ from pathlib import Path
 
 import pytest
 from harness import TIMEOUT_SECONDS, list_mount_points, wait_until
-from posix_support import expect_errno, make_mount_command, make_user_command, needs_root
+from posix_support import (
+    expect_errno,
+    is_mount_ready,
+    make_mount_command,
+    make_user_command,
+    needs_root,
+)
 
 pytestmark = needs_root
 
@@ -74,7 +80,7 @@ def contained_mount(shared_cluster, directories, tmp_path):
         open(tmp_path / "log", "w") as log,
         subprocess.Popen([*command, "-o", f"subdir={directories[0].name}"], stderr=log) as parent,
     ):
-        wait_until(lambda: list_mount_points(path))
+        wait_until(lambda: is_mount_ready(tmp_path / "state"))
         try:
             yield path, ["nsenter", f"--pid=/proc/{parent.pid}/ns/pid_for_children"]
         finally:

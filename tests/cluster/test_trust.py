@@ -12,8 +12,8 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from harness import EPOCHFS, TIMEOUT_SECONDS, list_mount_points, run_epochfs, wait_until
-from posix_support import USER_ID, expect_errno, needs_root, run_as_user
+from harness import EPOCHFS, TIMEOUT_SECONDS, run_epochfs, wait_until
+from posix_support import USER_ID, expect_errno, is_mount_ready, needs_root, run_as_user
 from test_watches import get_kernel_size, open_descriptor
 
 OTHER_ID = USER_ID + 1
@@ -68,7 +68,7 @@ def workstation(start_cluster, request):
         log = stack.enter_context(open(cluster.directory / "log" / "workstation.log", "w"))
         process = subprocess.Popen([EPOCHFS, *get_mount_arguments(cluster)], stderr=log)
         stack.callback(stop_mount, process)
-        wait_until(lambda: list_mount_points(mount))
+        wait_until(lambda: is_mount_ready(cluster.directory / "data" / "workstation"))
         yield cluster, process
 
 
