@@ -173,7 +173,7 @@ No tester has tried the fixes of bugs 3447, 3822, 3823, 3860, 3861 and 3902.
 
 ### Leads without a script
 
-- By the code, an edge's third retirement deletes the later retired log that it still awaits.
+- By the code, an edge's third retirement deletes the later retired log that it still awaits. That became [bug 3945](bugs/bug-3945-third-retirement-deletes-awaited-edge-log.md).
 - In a cut office, `epochfs status` once took over 8 s.
 - By the code, the `ESTALE` of bug 3809 remains if the held change ends between a call's restart and its retry. The fix of bug 3447 ends the wait for a session's whole grant.
 

@@ -23,4 +23,4 @@ was rejected, because an unreadable sector can be permanent too.
 
 ## Cost
 
-An edge reads two damaged logs every 256 s instead of one. It still keeps no retired log between its earliest and its latest.
+An edge reads two damaged logs every 256 s instead of one. It kept no retired log between its earliest and its latest, until [bug 3945](bug-3945-third-retirement-deletes-awaited-edge-log.md).

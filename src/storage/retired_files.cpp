@@ -1,8 +1,11 @@
 #include "storage/retired_files.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <set>
 #include <string>
 
 #include "base/probe.h"
@@ -42,6 +45,35 @@ Result<void> move_files_back(const Path& link_path, const Path& retired_path, co
   return remove_durably(link_path);
 }
 
+Path get_log_link_path(const Path& first_link_path, size_t index) {
+  return index == 0 ? first_link_path : Path(fmt::format("{}-{}", first_link_path.string(), index));
+}
+
+// Removes the last link first, so that the indexes stay consecutive.
+Result<void> truncate_log_links(std::vector<Path>& link_paths, size_t link_count) {
+  for (; link_paths.size() > link_count; link_paths.pop_back()) {
+    RETURN_IF_ERROR(remove_durably(link_paths.back()));
+  }
+  return {};
+}
+
+struct AwaitedLog {
+  size_t link_count = 0;  // Up to and including its own link. 0 if no log is awaited.
+  bool is_intact = false;
+};
+
+AwaitedLog find_last_awaited_log(const std::vector<Path>& link_paths) {
+  for (size_t link_count = link_paths.size(); link_count > 0; --link_count) {
+    if (const Path& link_path = link_paths[link_count - 1]; has_target(link_path)) {
+      const auto result = verify_log(link_path, read_file_from_disk);
+      if (result || result.error().code != kDamageErrorCode) {
+        return {link_count, result.has_value()};
+      }
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> link_retired_files(const Path& link_path, const Path& target_path) {
@@ -56,43 +88,83 @@ Result<void> link_retired_files(const Path& link_path, const Path& target_path) 
   return sync_directory(link_path.parent_path());
 }
 
-Result<void> remove_unlinked_logs(const Path& link_path, const Path& directory) {
+Result<void> append_log_link(const Path& first_link_path, const Path& target_path) {
+  ASSIGN_OR_RETURN(const std::vector<Path> link_paths, list_log_links(first_link_path));
+  return link_retired_files(get_log_link_path(first_link_path, link_paths.size()), target_path);
+}
+
+Result<std::vector<Path>> list_log_links(const Path& first_link_path) {
+  for (std::vector<Path> link_paths;;) {
+    Path link_path = get_log_link_path(first_link_path, link_paths.size());
+    std::error_code error;
+    if (symlink_status(link_path, error).type() == std::filesystem::file_type::not_found) {
+      return link_paths;
+    }
+    if (error) {
+      return make_error(static_cast<std::errc>(error.value()), "lstat of path={:?}: {}",
+                        link_path.string(), error.message());
+    }
+    link_paths.push_back(std::move(link_path));
+  }
+}
+
+bool has_target(const Path& link_path) { return check_existence(link_path).value_or(true); }
+
+Result<void> remove_corrupt_logs(const Path& first_link_path, const Path& directory) {
+  ASSIGN_OR_RETURN(std::vector<Path> link_paths, list_log_links(first_link_path));
+  if (link_paths.empty()) {
+    return {};
+  }
+  const size_t min_link_count = has_target(first_link_path) ? 1 : 0;
+  RETURN_IF_ERROR(truncate_log_links(
+      link_paths, std::max(find_last_awaited_log(link_paths).link_count, min_link_count)));
+  std::set<Path> linked_names;
   std::error_code error;
-  const Path linked_name = std::filesystem::read_symlink(link_path, error).filename();
+  for (const Path& link_path : link_paths) {
+    linked_names.insert(std::filesystem::read_symlink(link_path, error).filename());
+    if (error) {
+      return {};
+    }
+  }
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
-    if (entry->path().filename() != linked_name) {
+    if (!linked_names.contains(entry->path().filename())) {
       RETURN_IF_ERROR(remove_durably(entry->path()));
     }
   }
   return {};
 }
 
-bool is_retired_log_intact(const Path& link_path) {
-  return verify_log(link_path, read_file_from_disk).has_value();
-}
-
-bool is_retired_log_corrupt(const Path& link_path) {
-  const auto result = verify_log(link_path, read_file_from_disk);
-  return !result && result.error().code == kDamageErrorCode;
+bool can_restore_retired_log(const Path& first_link_path) {
+  const Result<std::vector<Path>> link_paths = list_log_links(first_link_path);
+  return link_paths && find_last_awaited_log(*link_paths).is_intact;
 }
 
 bool is_retired_store_readable(const Path& link_path) {
   return read_file_from_disk(link_path).has_value();
 }
 
-Result<void> restore_retired_log(const Path& link_path, const Path& log_path, bool keeps_records) {
-  std::error_code error;
-  const Path retired_path = std::filesystem::canonical(link_path, error);
-  if (error || !is_retired_log_intact(link_path)) {
-    return {};
+Result<void> restore_retired_logs(const Path& first_link_path, const Path& log_path,
+                                  bool keeps_records) {
+  ASSIGN_OR_RETURN(std::vector<Path> link_paths, list_log_links(first_link_path));
+  for (AwaitedLog log = find_last_awaited_log(link_paths); log.is_intact;
+       log = find_last_awaited_log(link_paths)) {
+    // The records of a later log must not precede those of this one.
+    RETURN_IF_ERROR(truncate_log_links(link_paths, log.link_count));
+    std::error_code error;
+    const Path retired_path = std::filesystem::canonical(link_paths.back(), error);
+    if (error) {
+      break;
+    }
+    ASSIGN_OR_RETURN(const bool has_log, check_existence(log_path));
+    if (keeps_records && has_log) {
+      RETURN_IF_ERROR(append_log_records(log_path, retired_path));
+    }
+    RETURN_IF_ERROR(remove_replacement(log_path));
+    RETURN_IF_ERROR(move_files_back(link_paths.back(), retired_path, log_path));
+    link_paths.pop_back();
   }
-  ASSIGN_OR_RETURN(const bool has_log, check_existence(log_path));
-  if (keeps_records && has_log) {
-    RETURN_IF_ERROR(append_log_records(log_path, retired_path));
-  }
-  RETURN_IF_ERROR(remove_replacement(log_path));
-  return move_files_back(link_path, retired_path, log_path);
+  return {};
 }
 
 Result<void> restore_retired_store(const Path& link_path, const Path& store_path) {

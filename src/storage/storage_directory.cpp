@@ -6,8 +6,10 @@
 #include <sys/stat.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <bit>
 #include <utility>
+#include <vector>
 
 #include "base/probe.h"
 #include "storage/file.h"
@@ -33,8 +35,6 @@ constexpr std::string_view kLogName = "log";
 constexpr std::string_view kStoreName = "store";
 // See retired_files.h.
 constexpr std::string_view kRetiredLogName = "retired-log";
-// Of an edge, whose link to its earliest retired log never ends if that log stays damaged.
-constexpr std::string_view kLatestRetiredLogName = "latest-retired-log";
 constexpr std::string_view kRetiredStoreName = "retired-store";
 
 // The interval between two reads of retired files doubles up to this many times the first.
@@ -116,8 +116,6 @@ Path find_unreadable_file(const Path& directory, const Result<void>& result) {
   return {};
 }
 
-bool has_target(const Path& link_path) { return check_existence(link_path).value_or(true); }
-
 void remove_link(const Path& link_path) {
   if (std::error_code error; std::filesystem::is_symlink(link_path, error)) {
     get_or_abort(remove_durably(link_path));
@@ -154,7 +152,8 @@ class LockedDirectory final : public StorageDirectory {
     RETURN_IF_ERROR(open_or_replace_store());
     RETURN_IF_ERROR(reopen_retired_store());
     RETURN_IF_ERROR(open_or_replace_log());
-    if (has_target(retired_log_link_) || has_target(retired_store_link_)) {
+    ASSIGN_OR_RETURN(const std::vector<Path> log_links, list_log_links(retired_log_link_));
+    if (std::ranges::any_of(log_links, has_target) || has_target(retired_store_link_)) {
       recheck_thread_ = start_periodic_thread(
           kRecheckInterval, [this](const std::stop_token&) { recheck_retired_files(); });
     }
@@ -206,21 +205,12 @@ class LockedDirectory final : public StorageDirectory {
       abandon_retired_log();
     }
     log_.reset();
-    // Each puts its records before the present ones.
-    for (const Path& link_path : {latest_log_link_, retired_log_link_}) {
-      const Result<void> result = retry_while_disk_is_full(options_.on_disk_full, [&] {
-        return restore_retired_log(link_path, log_path, /*keeps_records=*/!options_.has_store);
-      });
-      if (!result && !is_damaged(result)) {
-        return result;
-      }
-      if (is_latest_log_awaited()) {
-        break;
-      }
-    }
-    // Its records would precede those of an earlier log that has moved back.
-    if (!has_target(retired_log_link_)) {
-      remove_link(latest_log_link_);
+    Result<void> restoration = retry_while_disk_is_full(options_.on_disk_full, [&] {
+      return restore_retired_logs(retired_log_link_, log_path,
+                                  /*keeps_records=*/!options_.has_store);
+    });
+    if (!restoration && !is_damaged(restoration)) {
+      return restoration;
     }
     Result<void> result = open_log();
     if (!is_damaged(result)) {
@@ -233,16 +223,10 @@ class LockedDirectory final : public StorageDirectory {
     return open_log();
   }
 
-  // The earliest log then stays retired, because its outdated records of a session would pass for
-  // all epochs of that session.
-  [[nodiscard]] bool is_latest_log_awaited() const {
-    return has_target(latest_log_link_) && !is_retired_log_corrupt(latest_log_link_);
-  }
-
   void recheck_retired_files() {
     ++recheck_tick_count_;
     if ((std::has_single_bit(recheck_tick_count_) || recheck_tick_count_ % kMaxRecheckTicks == 0) &&
-        (is_retired_log_intact(is_latest_log_awaited() ? latest_log_link_ : retired_log_link_) ||
+        (can_restore_retired_log(retired_log_link_) ||
          is_retired_store_readable(retired_store_link_))) {
       spdlog::warn("retired files of path={:?} are readable again", options_.path.string());
       options_.on_damage();
@@ -309,7 +293,7 @@ class LockedDirectory final : public StorageDirectory {
     // Nothing else bounds an edge's retired logs.
     ASSIGN_OR_RETURN(const bool exists, check_existence(path));
     if (!options_.has_store && exists) {
-      RETURN_IF_ERROR(remove_unlinked_logs(retired_log_link_, damaged_path));
+      RETURN_IF_ERROR(remove_corrupt_logs(retired_log_link_, damaged_path));
     }
     RETURN_IF_ERROR(create_directories_durably(damaged_path));
     Path retired_path;
@@ -324,10 +308,10 @@ class LockedDirectory final : public StorageDirectory {
       return {};
     }
     // The earliest files may hold what no other node has.
-    if (path.stem() == kLogName && !has_target(retired_log_link_)) {
+    if (path.stem() == kLogName && !options_.has_store) {
+      RETURN_IF_ERROR(append_log_link(retired_log_link_, retired_path));
+    } else if (path.stem() == kLogName && !has_target(retired_log_link_)) {
       RETURN_IF_ERROR(link_retired_files(retired_log_link_, retired_path));
-    } else if (path.stem() == kLogName && !options_.has_store) {
-      RETURN_IF_ERROR(link_retired_files(latest_log_link_, retired_path));
     } else if (!unreadable_name.empty() && !has_target(retired_store_link_)) {
       RETURN_IF_ERROR(link_retired_files(retired_store_link_, retired_path / unreadable_name));
     }
@@ -343,7 +327,6 @@ class LockedDirectory final : public StorageDirectory {
   const StorageDirectoryOptions options_;
   const Path current_path_;
   const Path retired_log_link_ = current_path_ / kRetiredLogName;
-  const Path latest_log_link_ = current_path_ / kLatestRetiredLogName;
   const Path retired_store_link_ = current_path_ / kRetiredStoreName;
   File lock_;  // Released after the log and the store are closed.
   std::unique_ptr<AppendLog> log_;

@@ -38,7 +38,10 @@ bool is_first_database(rocksdb::DB& database) {
   std::error_code format_error;
   const auto identity_time = last_write_time(directory / "IDENTITY", identity_error);
   const auto format_time = last_write_time(directory.parent_path() / "FORMAT", format_error);
-  if (identity_error || format_error || identity_time > format_time) {
+  // Times that a backup has truncated to the same second do not show the order.
+  if (identity_error || format_error || identity_time > format_time ||
+      (identity_time == format_time &&
+       format_time == std::chrono::floor<std::chrono::seconds>(format_time))) {
     return false;
   }
   const auto format_seconds =

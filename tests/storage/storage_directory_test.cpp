@@ -182,6 +182,15 @@ TEST_F(StorageDirectoryTest, OriginOfABackupWithoutItsTimesIsUnknown) {
             proto::STORE_ORIGIN_UNKNOWN);
 }
 
+TEST_F(StorageDirectoryTest, OriginOfABackupWithTimesInWholeSecondsIsUnknown) {
+  const auto time = std::chrono::floor<std::chrono::seconds>(last_write_time(find_file("FORMAT")));
+  last_write_time(find_file("FORMAT"), time);
+  last_write_time(find_file("IDENTITY"), time);
+
+  EXPECT_EQ(get_or_abort(open_directory())->get_store().get_damage().get_origin(),
+            proto::STORE_ORIGIN_UNKNOWN);
+}
+
 TEST_F(StorageDirectoryTest, DamageFoundByALogReadIsReportedAndOnlyLaterRecordsRemain) {
   int damage_count = 0;
   std::unique_ptr<StorageDirectory> directory = get_or_abort(
@@ -402,6 +411,54 @@ TEST_F(StorageDirectoryTest, EdgeMovesAnEarlierLogBackOnlyAfterTheLaterOne) {
 
   clear_read_faults();
   EXPECT_THAT(replay_payloads(open_edge()->get_log()), ElementsAre("earlier", "later"));
+}
+
+TEST_F(StorageDirectoryTest, EdgeKeepsEachRetiredLogWithReadErrors) {
+  const StorageDirectoryOptions options{.path = root_directory / "edge", .has_store = false};
+  const auto open_edge = [&] { return get_or_abort(open_storage_directory(process, options)); };
+  const auto find_segment = [&](const char* name) {
+    return list_files(options.path / name, ".segment").at(0);
+  };
+  for (const std::string record : {"first", "second", "corrupt", "last"}) {
+    std::unique_ptr<StorageDirectory> directory = open_edge();
+    directory->get_log().append_record(record);
+    sync_log(directory->get_log());
+    directory.reset();
+    if (record == "corrupt") {
+      flip_bit(find_segment("current/log"), 0);
+    } else {
+      add_read_fault(find_segment("current/log"), 0, ReadFault::kIoError);
+    }
+  }
+  EXPECT_THAT(replay_payloads(open_edge()->get_log()), IsEmpty());
+  EXPECT_EQ(list_files(options.path / "damaged", ".segment").size(), 3);
+
+  clear_read_faults();
+  add_read_fault(find_segment("damaged/log-1"), 0, ReadFault::kIoError);
+  EXPECT_THAT(replay_payloads(open_edge()->get_log()), ElementsAre("last"));
+
+  clear_read_faults();
+  EXPECT_THAT(replay_payloads(open_edge()->get_log()), ElementsAre("first", "second", "last"));
+  EXPECT_FALSE(open_edge()->has_retired_files());
+}
+
+TEST_F(StorageDirectoryTest, EdgeAwaitsItsLaterLogAfterTheDeletionOfTheEarlierOne) {
+  const StorageDirectoryOptions options{.path = root_directory / "edge", .has_store = false};
+  const auto open_edge = [&] { return get_or_abort(open_storage_directory(process, options)); };
+  const auto find_segment = [&] { return list_files(options.path / "current/log", ".segment")[0]; };
+  open_edge();
+  flip_bit(find_segment(), 0);
+  std::unique_ptr<StorageDirectory> directory = open_edge();
+  directory->get_log().append_record("saved");
+  sync_log(directory->get_log());
+  directory.reset();
+  add_read_fault(find_segment(), 0, ReadFault::kIoError);
+  open_edge();
+  std::filesystem::remove_all(options.path / "damaged/log-0");
+  EXPECT_THAT(replay_payloads(open_edge()->get_log()), IsEmpty());
+
+  clear_read_faults();
+  EXPECT_THAT(replay_payloads(open_edge()->get_log()), ElementsAre("saved"));
 }
 
 TEST_F(StorageDirectoryTest, EdgeKeepsTheRecordsOfBothLogs) {
