@@ -27,4 +27,4 @@ Counting a member without a store as one that has lost entries was rejected: the
 
 ## Cost
 
-Two fields in `RaftStatusReply`. Servers of earlier releases do not send them, so the bug remains while the server without a store runs one.
+Two fields in `RaftStatusReply`. Servers of earlier releases do not send them, which was [bug 3947](bug-3947-unreported-log-of-old-server-is-overwritten.md).

@@ -26,3 +26,14 @@ A repaired leader marks a copy too, if a follower that needs a snapshot is a ref
 ## Cost
 
 That shard stays in the state of limit 3893. A copy that ends just after an election can be marked in a shard without a reference, and then stays listed until an operator accepts it.
+
+## Review
+
+A developer (a model), which had not written the fix, read it. It took a missing mark beside an absent reference for a case of bug 3880. A tester showed that gap, which is
+[bug 3950](bug-3950-copy-beside-absent-reference-erases-it.md). The review found no other defect.
+
+The mark is durable before the store's record, and a crash between the two only retires a partial store.
+The receiver does not count as a reference, because the start of its transfer clears `has_own_store`. Earlier releases ignore the field.
+
+A copy gets no mark while the reference can still catch up from the log. If the reference fails again before the leader marks that copy, the copy can overwrite it. That is the third case of
+[bug 3880](bug-3880-wrong-copy-without-evidence.md). Counting every follower of unknown origin would mark copies for good in shards without a reference.

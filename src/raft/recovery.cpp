@@ -143,7 +143,8 @@ void Recovery::receive_reply(ServerId peer_id, uint64_t term, const proto::RaftS
       .is_complete = reply.is_complete() && !is_peer_old,
       .has_group_existed = reply.has_group_existed(),
       .has_lost_entries = reply.has_lost_entries() && !reply.is_complete(),
-      .awaits_evidence = reply.awaits_evidence()};
+      .awaits_evidence = reply.awaits_evidence(),
+      .has_unreported_log = !reply.has_last_position() && !reply.has_storeless_last_position()};
   evaluate_replies();
 }
 
@@ -242,12 +243,13 @@ bool Recovery::has_lost_entries() const {
          !hard_state.is_complete();
 }
 
-// A present voter that has not replied is lost.
+// A present voter that has not replied is lost. So is a log whose position is unknown.
 bool Recovery::has_incomplete_majority(bool counts_uncertain_peers) const {
   return has_present_majority(context_.get_membership(), [&](ServerId voter_id) {
     return voter_id == context_.get_server_id()
                ? !context_.get_log().get_hard_state().is_complete()
                : !has_replied_with(voter_id, &PeerStatus::is_complete) ||
+                     has_replied_with(voter_id, &PeerStatus::has_unreported_log) ||
                      (counts_uncertain_peers &&
                       has_replied_with(voter_id, &PeerStatus::awaits_evidence));
   });

@@ -70,6 +70,7 @@ class Recovery {
     bool has_group_existed = false;
     bool has_lost_entries = false;
     bool awaits_evidence = false;
+    bool has_unreported_log = false;  // It has no store, and runs a release before 0.4.1.
   };
 
   void start_round();

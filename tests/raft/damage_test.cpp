@@ -273,6 +273,24 @@ TEST_P(RaftDamageWithWrongCopy, CopyOfTheOldRepairOverwritesNoReference) {
   EXPECT_TRUE(group.get_store(reference_id).get_value(keys[0]));
 }
 
+TEST_P(RaftDamageWithWrongCopy, CopyBesideAnAbsentReferenceDoesNotOverwriteIt) {
+  group.crash_member(reference_id);
+  ASSERT_TRUE(group.wait_for_absent_members({reference_id}));
+  ASSERT_TRUE(group.commit_batches(100, 1000));
+  group.get_world().run_for(10s);
+  group.crash_member(copy_id);
+  group.replace_disk(copy_id, {});
+  group.start_member(copy_id);
+  ASSERT_TRUE(
+      group.get_world().run_until([&] { return group.get_batch_number(copy_id) == 200; }, 1min));
+  group.get_world().run_for(10s);
+
+  group.start_member(reference_id);
+  group.get_world().run_for(1min);
+  EXPECT_EQ(group.get_store(copy_id).get_damage().get_origin(), proto::STORE_ORIGIN_SUSPECT_COPY);
+  EXPECT_TRUE(group.get_store(reference_id).get_value(keys[0]));
+}
+
 TEST_P(RaftDamageWithWrongCopy, ReferenceThatCrashesDuringTheFirstReplacementIsKept) {
   ASSERT_TRUE(wait_for_origin(old_repair_id, proto::STORE_ORIGIN_UNKNOWN));
   group.crash_member(reference_id);

@@ -546,6 +546,23 @@ TEST_F(RaftRecoveryWithoutALogAndAStore, RetiredLogIsKeptIfTheRemainingLogContin
   EXPECT_EQ(group.get_batch_number(0), 100);
 }
 
+TEST_F(RaftRecoveryWithoutALogAndAStore, UnreportedLogOfAnEarlierReleaseIsAwaited) {
+  ASSERT_TRUE(group.commit_batches(2));
+  group.set_message_filter([](ServerId, proto::RaftMessage& message) {
+    if (message.has_status_reply()) {
+      message.mutable_status_reply()->clear_storeless_last_position();
+      message.mutable_status_reply()->clear_storeless_base_index();
+    }
+    return true;
+  });
+  restart_members();
+  EXPECT_FALSE(group.wait_for_leader());
+
+  group.set_message_filter([](ServerId, proto::RaftMessage&) { return true; });
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(0), 52);
+}
+
 // The damage hits the last entry of each log, and only the record of a later compaction follows it.
 TEST(RaftRecovery, MajorityThatLostTheEntriesAfterItsBaseElectsNoLeader) {
   ReplicaGroup group({.replica = make_small_replica_options()});
