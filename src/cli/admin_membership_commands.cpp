@@ -18,6 +18,7 @@
 #include "cli/admin_command.h"
 #include "client/link/replica_reply.h"
 #include "model/cluster_map.h"
+#include "server/placement/placement_progress.h"
 
 namespace epochfs::cli {
 namespace {
@@ -115,6 +116,7 @@ Result<void> print_status(admin::AdminConnection& connection, const MembershipOp
     if (!is_root_shard_waiting(outage.awaited_servers)) {
       ASSIGN_OR_RETURN(status, send_request(connection, {}));
       admin::add_missing_stores(connection, *status);
+      status->set_is_settled(status->is_settled() || server::is_settled_beside_old_repair(*status));
     }
     report = admin::make_membership_report(status, outage);
     settled_count = report["settled"] ? settled_count + 1 : 0;

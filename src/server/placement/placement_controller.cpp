@@ -12,6 +12,7 @@
 #include "proto/message.pb.h"
 #include "server/placement/membership_request.h"
 #include "server/placement/placement_planner.h"
+#include "server/placement/placement_progress.h"
 
 namespace epochfs::server {
 namespace {
@@ -52,53 +53,6 @@ Result<void> check_root_credential(const proto::Credential& credential) {
                       "credential name={:?} may not act as root", credential.name());
   }
   return {};
-}
-
-bool have_all_had_leaders(const proto::ClusterMap& map) {
-  for (int shard_id = 0; shard_id < map.shards_size(); ++shard_id) {
-    if (!has_had_leader(map, shard_id)) {
-      return false;
-    }
-  }
-  return true;
-}
-
-bool has_running_steps(const proto::ClusterMap& map) {
-  return std::ranges::any_of(map.shards(), is_moving) || !map.forming_shards().empty() ||
-         map.unopened_shard_count() != 0 || !have_all_had_leaders(map);
-}
-
-// A store that release 0.4.0 has repaired does not lead, and beside a suspect copy the safest store
-// leads. Only a leading reference replaces either, once all `replica_count` replicas are upgraded.
-bool keeps_old_repair(const proto::ShardReport& report, ServerId server_id, int replica_count) {
-  bool is_leader_displaced = false;
-  bool is_leader_reference = false;
-  int upgraded_count = 0;
-  for (const proto::StoreHealth& store : report.stores()) {
-    is_leader_displaced |=
-        store.origin() == proto::STORE_ORIGIN_SUSPECT_COPY ||
-        (store.server_id() == server_id && store.origin() == proto::STORE_ORIGIN_OLD_REPAIR);
-    is_leader_reference |=
-        store.server_id() == report.leader_server_id() && store.origin() == proto::STORE_ORIGIN_LOG;
-    upgraded_count += store.has_origin() ? 1 : 0;
-  }
-  return is_leader_displaced && (!is_leader_reference || upgraded_count < replica_count);
-}
-
-// A preferred leader that is down or cannot lead is not waited for.
-bool have_preferred_leaders(const proto::MembershipStatus& status) {
-  for (int shard_id = 0; shard_id < status.cluster_map().shards_size(); ++shard_id) {
-    const ServerId preferred_id = status.cluster_map().shards(shard_id).server_ids(0);
-    const proto::ShardReport& report = status.shards(shard_id);
-    if (!report.has_leader_server_id() ||
-        (report.leader_server_id() != preferred_id &&
-         status.servers(static_cast<int>(preferred_id)).is_reachable() &&
-         !keeps_old_repair(report, preferred_id,
-                           status.cluster_map().shards(shard_id).server_ids_size()))) {
-      return false;
-    }
-  }
-  return true;
 }
 
 // Returns the next map if shards have reported their first leaders. Shortly after the start of a
@@ -162,8 +116,7 @@ void PlacementController::send_status(std::vector<proto::ShardReport> reports,
   proto::MembershipStatus& status = *reply.mutable_membership_status() = collect_status();
   reports.resize(status.shards_size());
   status.mutable_shards()->Assign(reports.begin(), reports.end());
-  status.set_is_settled(!has_running_steps(map_) && map_.draining_server_ids().empty() &&
-                        have_preferred_leaders(status) && !plan_step(status));
+  status.set_is_settled(is_map_in_effect(status) && !plan_step(status));
   dependencies_.context.run_after_commit(
       [requester, reply = std::move(reply)]() mutable { requester.send_reply(std::move(reply)); });
 }

@@ -3,7 +3,7 @@
 Trigger: release 0.4.0 repairs one table block on server 0. The other two stores are no references,
 because their files were copied without their times. All servers are then upgraded. With --control
 the copies keep their times, so the store of server 0 is replaced. With --mixed they keep them too,
-and server 2 is not upgraded yet.
+and server 2 is not upgraded yet. It then takes the leadership, and the command runs again.
 
 Expected: all replicas are healthy and nothing is left to move or copy, so `--wait` returns with 0
 (docs/commands.md#administration).
@@ -58,6 +58,10 @@ def check_wait():
         else:
             cluster.upgrade_servers_and_edges()
         result = cluster.run_admin("status", "--wait", "25s", check=False)
+        if IS_MIXED and result.returncode == 0:
+            cluster.restart_node("server-1", EPOCHFS)
+            cluster.wait_until_healthy()
+            result = cluster.run_admin("status", "--wait", "25s", check=False)
         print(result.stdout, result.stderr)
         return "exit_status=0", f"exit_status={result.returncode}"
 
