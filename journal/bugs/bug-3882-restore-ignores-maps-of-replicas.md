@@ -15,7 +15,7 @@ It took the map of the cluster file in place of the damaged one. That has no add
 
 ## Fix
 
-It takes the newest map of the directory's replicas, as a starting server does. That map can be older than an added server, so `--server` is then not checked against it.
+It takes the newest map of the directory's replicas, as a starting server does. That map can be older than an added server, so `--server` is then not checked against it. Since [bug 3951](bug-3951-restore-refuses-server-that-missed-addition.md) that holds for every map.
 A directory without any intact map still gets that of the cluster file.
 
 ## Tests

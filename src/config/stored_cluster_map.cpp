@@ -38,18 +38,19 @@ std::string prepend_checksum(std::string_view body) {
   return fmt::format("{:016x}\n{}", XXH3_64bits(body.data(), body.size()), body);
 }
 
-// `is_map_current` is false for a map that may lack added servers.
-Result<void> check_restore_plan(const proto::ClusterMap& map, bool is_map_current,
-                                const proto::RestorePlan& plan) {
+Result<void> check_restore_plan(const proto::ClusterMap& map, const proto::RestorePlan& plan) {
   if (get_cluster_id(map) == plan.cluster_id() || replaces_cluster(map, plan.cluster_id())) {
     return make_error(std::errc::invalid_argument,
                       "the plan was already applied to this data, or is older than it. Each "
                       "restore needs a new plan");
   }
   for (const proto::RestorePlan::ServerAddress& server : plan.server_addresses()) {
-    if (is_map_current && std::cmp_greater_equal(server.server_id(), map.server_addresses_size())) {
-      return make_error(std::errc::invalid_argument, "the backup has no server_id={}",
-                        server.server_id());
+    // The leader of the root shard applies the plan to the latest map.
+    if (std::cmp_greater_equal(server.server_id(), map.server_addresses_size())) {
+      spdlog::warn(
+          "this data directory has no server_id={}: either its server has missed the addition of "
+          "that one, or the plan's --server is wrong",
+          server.server_id());
     }
   }
   for (ServerId server_id = map.bootstrap_server_count();
@@ -247,7 +248,7 @@ Result<void> restore_cluster_maps(const std::filesystem::path& data_directory,
       return {};
     }
   } else {
-    RETURN_IF_ERROR(check_restore_plan(server_map, has_server_map, plan));
+    RETURN_IF_ERROR(check_restore_plan(server_map, plan));
     if (stored_map && plan.replaced_cluster_ids().empty()) {
       RETURN_IF_ERROR(check_test_addresses(*stored_map, file_map));
     }
