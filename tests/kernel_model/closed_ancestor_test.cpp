@@ -88,10 +88,16 @@ class ClosedAncestor : public testing::TestWithParam<int> {
     run_owner_thread([&] { ASSERT_OK(change_mode(machine_, path, mode)); });
   }
 
-  Result<void> request_attribute(const std::string& name) {
+  void forget_one_lookup(Inode& inode) {
+    ASSERT_GT(inode.lookup_count--, 1);
+    send_forget(machine_, inode.id, 1);
+    machine_.scheduler.sleep_for(kSchedulingDelay);
+  }
+
+  Result<void> request_attribute(const std::string& name, const Inode& inode) {
     return machine_.connection
         .send_request("GETXATTR",
-                      [name, id = key_->inode->id](const auto& operations, fuse_req_t request) {
+                      [name, id = inode.id](const auto& operations, fuse_req_t request) {
                         operations.getxattr(request, id, name.c_str(), 0);
                       })
         .map([](const FuseReply&) {});
@@ -182,7 +188,7 @@ TEST_P(ClosedAncestor, ARefusedAclRequestIsNoCheck) {
     ASSERT_OK(walk_path(machine_, kKeyPath, /*is_forced=*/true));
     change_mode_as_owner("d/public", 0700);
     change_mode_as_owner(kKeyPath, 0644);
-    ASSERT_THAT(request_attribute(std::string(kAccessAclName)),
+    ASSERT_THAT(request_attribute(std::string(kAccessAclName), *key_->inode),
                 FailsWith(std::errc::permission_denied));
     EXPECT_THAT(fetch_attributes(*key_->inode), FailsWith(std::errc::permission_denied));
   });
@@ -196,7 +202,8 @@ TEST_P(ClosedAncestor, AModeThatExistedOnlyWhileClosedAdmitsNoRequest) {
     change_mode_as_owner(kKeyPath, 0666);
     change_mode_as_owner(kKeyPath, 0600);
     change_mode_as_owner("d/public", 0755);
-    EXPECT_THAT(request_attribute("user.token"), FailsWith(std::errc::permission_denied));
+    EXPECT_THAT(request_attribute("user.token", *key_->inode),
+                FailsWith(std::errc::permission_denied));
     EXPECT_THAT(set_attributes(*key_->inode, {}, FUSE_SET_ATTR_SIZE),
                 FailsWith(std::errc::permission_denied));
   });
@@ -224,6 +231,31 @@ TEST_P(ClosedAncestor, ACallFromBeneathSucceedsWhileTheChangeIsHeld) {
                 Succeeds());
     EXPECT_FALSE(has_returned);
     cluster_.heal_all_cuts();
+  });
+}
+
+// Bug 3910. A revalidation that finds another inode sends a FORGET for it, which can arrive late.
+TEST_P(ClosedAncestor, ALateForgetRestartsNoCallOnAnUnlinkedFile) {
+  run_thread(0, [&] { ASSERT_OK(change_mode(machine_, kKeyPath, 0644)); });
+  run_thread(kOtherUserId, [&] {
+    ASSERT_OK(walk_path(machine_, kKeyPath, /*is_forced=*/true));
+    run_owner_thread([&] { ASSERT_OK(remove_entry(machine_, kKeyPath, /*is_directory=*/false)); });
+    forget_one_lookup(*key_->inode);
+    EXPECT_THAT(request_attribute("user.token", *key_->inode),
+                FailsWith(std::errc::no_message_available));
+  });
+}
+
+TEST_P(ClosedAncestor, AForgetRestartsNoCallOnADirectoryThatMovesLater) {
+  run_thread(kOtherUserId, [&] {
+    ASSERT_OK(walk_path(machine_, "d/public/keys", /*is_forced=*/true));
+    Inode& directory = *key_->parent->inode;
+    forget_one_lookup(directory);
+    ASSERT_OK(fetch_attributes(directory));
+    run_owner_thread(
+        [&] { ASSERT_OK(rename_entry(machine_, "d/public/keys", "d/private/keys", 0)); });
+    EXPECT_THAT(request_attribute("user.token", directory),
+                FailsWith(std::errc::no_message_available));
   });
 }
 

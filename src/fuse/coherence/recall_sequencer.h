@@ -48,7 +48,9 @@ class RecallSequencer : CoherenceContext {
   void invalidate_ranges(std::vector<KeyRange> ranges, Task on_done);
   // Invalidates everything that the kernel caches, while the session may continue.
   void drop_all_caches();
-  void start_invalidation(const std::vector<KeyRange>& ranges, Task on_done);
+  // Without `may_have_changed`, only the kernel's copy is in doubt, so no former state is recorded.
+  void start_invalidation(const std::vector<KeyRange>& ranges, Task on_done,
+                          bool may_have_changed = true);
   void review_invalidations();
   void schedule_drain_review();
   void review_drains();

@@ -370,6 +370,12 @@ void RecalledAncestors::forget_check(InodeId directory_id, CallerId caller_id) {
   }
 }
 
+void RecalledAncestors::forget_checks(InodeId directory_id) {
+  if (const auto directory = directories_.find(directory_id); directory != directories_.end()) {
+    directory->second.checks.clear();
+  }
+}
+
 void RecalledAncestors::record_lookup(CallerId caller_id, InodeId parent_id, InodeId child_id,
                                       uint64_t sequence) {
   Walk* walk = find_walk(caller_id);

@@ -138,6 +138,7 @@ class RecalledAncestors {
   // The requests of the caller that arrive after `sequence` need no check.
   void record_check(InodeId directory_id, CallerId caller_id, uint64_t sequence);
   void forget_check(InodeId directory_id, CallerId caller_id);
+  void forget_checks(InodeId directory_id);
 
   // `sequence` must exceed that of each recorded state, or be 0 if the walk can still use them.
   void record_lookup(CallerId caller_id, InodeId parent_id, InodeId child_id, uint64_t sequence);
