@@ -22,4 +22,4 @@ The main thread also waits for the end of the hook's socket, and starts a new ho
 
 ## Cost
 
-None. An `umount` between the kill and the restart still does not wait.
+None. [Bug 3960](bug-3960-umount-precedes-restart-of-killed-hook.md) was its remainder.

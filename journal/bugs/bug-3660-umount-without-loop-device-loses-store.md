@@ -25,4 +25,4 @@ The daemon holds a further mount without a path (`RetainedMount`) from before th
 ## Cost
 
 On such a mount, the first of the concurrent `O_RDWR` opens creates a mount, and waits for a running `sync`. It fails if that creation does.
-If the creation already fails at the start, as under a security policy, the daemon logs a warning, and this bug remains.
+[Bug 3963](bug-3963-mount-starts-without-retained-mount.md) was its remainder.

@@ -21,10 +21,7 @@ The child process that stores, `syncfs-error`, starts with the relay and stays. 
 The relay also checks that the write-back has failed. If it has not, for any reason or after `kOwnCallTimeout`, the daemon fails the write-back that it has left unanswered for the case of its death
 (bug 3009). That takes only a reply. `recover` starts another such write-back.
 
-## What remains
-
-That reply reports one error to each descriptor, like ext4. So on a detached mount, only later calls that are concurrent again share one error, as in [bug 3463](bug-3463-shared-descriptor-hides-discard.md).
-By the source, Linux 6.16 and 6.17 have no unanswered write-back, so the first calls on a detached mount share it too.
+That reply reports one error to each descriptor, like ext4. [Bug 3964](bug-3964-repeated-syncfs-on-detached-mount.md) was the remainder.
 
 ## Tests
 

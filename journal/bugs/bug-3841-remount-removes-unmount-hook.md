@@ -23,4 +23,4 @@ That also repeats a restart that has failed, as at `pids.max`. An immediate rest
 
 ## Cost
 
-The daemon reads the mount table four times a second while such a mount is read-only. An `umount` between the remount and the restart still does not wait, as in bug 3643.
+The daemon reads the mount table four times a second while such a mount is read-only. Bugs [3961](bug-3961-umount-follows-writable-remount.md) and [3962](bug-3962-umount-follows-failed-remount.md) are its remainders.

@@ -35,7 +35,7 @@ EventWaiter::EventWaiter() : notifications_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOC
 void EventWaiter::notify_waiter() const { eventfd_write(notifications_.get(), 1); }
 
 EventWaiter::Outcome EventWaiter::wait_until(const std::function<bool()>& condition,
-                                             std::optional<Duration> timeout, int descriptor) {
+                                             std::optional<Duration> timeout) {
   const auto start_time = std::chrono::steady_clock::now();
   while (!condition()) {
     int timeout_ms = -1;
@@ -47,8 +47,7 @@ EventWaiter::Outcome EventWaiter::wait_until(const std::function<bool()>& condit
       }
       timeout_ms = static_cast<int>(std::min<int64_t>(remaining.count(), INT32_MAX));
     }
-    std::array<pollfd, 3> events{
-        {{signals_.get(), POLLIN, 0}, {notifications_.get(), POLLIN, 0}, {descriptor, POLLIN, 0}}};
+    std::array<pollfd, 2> events{{{signals_.get(), POLLIN, 0}, {notifications_.get(), POLLIN, 0}}};
     poll(events.data(), events.size(), timeout_ms);
     if (signalfd_siginfo signal{};
         read(signals_.get(), &signal, sizeof(signal)) > 0 && record_signal(signal.ssi_signo)) {

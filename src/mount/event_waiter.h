@@ -24,10 +24,9 @@ class EventWaiter {
   // From now on, only a SIGTERM or SIGINT that follows an earlier one by at least 1 s is reported.
   // A service manager, a shell or `timeout` can send several signals for one request to stop.
   void require_repeated_signal() { is_repetition_required_ = true; }
-  // Consumes the signal that it reports. Also evaluates `condition` if `descriptor` is readable.
+  // Consumes the signal that it reports.
   [[nodiscard]] Outcome wait_until(const std::function<bool()>& condition,
-                                   std::optional<Duration> timeout = std::nullopt,
-                                   int descriptor = -1);
+                                   std::optional<Duration> timeout = std::nullopt);
 
  private:
   // Returns whether wait_until must report the signal.

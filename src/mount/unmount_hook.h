@@ -35,9 +35,8 @@ class UnmountHook {
   // Ends the child. Waits for the reply to the FLUSH, unless the connection is aborted.
   ~UnmountHook();
 
+  // The exit of the child precedes the FLUSH that it causes. Thread-safe.
   [[nodiscard]] bool has_exited() const;
-  // It is readable once has_exited is true.
-  [[nodiscard]] int get_exit_descriptor() const { return socket_.get(); }
 
  private:
   UnmountHook(pid_t process_id, FileDescriptor socket)

@@ -73,8 +73,9 @@ FuseRequestPointer FuseAdapter::make_mutation_request(fuse_req_t handle, FuseReq
   return make_request(
       handle,
       [this, body = std::move(body)](FuseRequest& current, client::Operation& operation) {
-        return process_checks_->check_mutation(current).and_then(
-            [&] { return body(current, operation); });
+        return wait_for_unmount_hook(current)
+            .and_then([&] { return process_checks_->check_mutation(current); })
+            .and_then([&] { return body(current, operation); });
       },
       arguments);
 }
@@ -93,6 +94,14 @@ void FuseAdapter::run_after_write_back(const KeyRange& range, const FuseRequestP
   if (request->handle != nullptr) {
     runner_->hold_request(request);
   }
+}
+
+Result<void> FuseAdapter::wait_for_unmount_hook(FuseRequest& request) {
+  if (!request.is_replayed && !request.is_applied &&
+      options_.defer_change([this, held = request.get_pointer()] { runner_->run_request(held); })) {
+    return tl::unexpected(Error{kPostponed});
+  }
+  return {};
 }
 
 tl::unexpected<Error> FuseAdapter::wait_for_caller_sleep(FuseRequest& request) {

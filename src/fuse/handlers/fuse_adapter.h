@@ -31,6 +31,10 @@ struct FuseAdapterOptions {
   PageExpiry* page_expiry = nullptr;  // Optional. Must outlive the adapter.
   CoherenceOptions coherence;
   std::function<Result<void>(pid_t, uid_t, int socket)> adopt_control_socket{};  // Thread-safe.
+  // See mount::UnmountHookGate.
+  std::function<void(const std::function<void(Task on_replied)>&)> handle_hook_flush =
+      [](const auto& serve_flush) { serve_flush(nullptr); };
+  std::function<bool(Task)> defer_change = [](const Task&) { return false; };
 };
 
 struct OpenFile {
@@ -86,6 +90,8 @@ class FuseAdapter {
   // Runs `request` once the stores to mappings of the files in `range` have reached the client.
   // Its call must hold the lock of the addressed inode, unless that is a directory.
   void run_after_write_back(const KeyRange& range, const FuseRequestPointer& request);
+  // Postpones a request that starts a change, while FuseAdapterOptions::defer_change requires it.
+  [[nodiscard]] Result<void> wait_for_unmount_hook(FuseRequest& request);
   // Ends an attempt that needs the system call of a caller that is still running, and repeats it.
   [[nodiscard]] tl::unexpected<Error> wait_for_caller_sleep(FuseRequest& request);
   // Ends an attempt, and repeats it after `work` has run outside the lock of the handlers.

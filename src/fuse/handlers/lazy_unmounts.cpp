@@ -20,10 +20,11 @@ constexpr Duration kPollInterval = std::chrono::seconds(1);
 constexpr int64_t kI386UmountNumber = 22;
 constexpr int64_t kI386Umount2Number = 52;
 
+// A thread waits in pin_kill if another one, such as a killed hook, is already closing the file.
 bool is_waiting_for_hook(pid_t thread_id) {
   std::string function_name;
   system::open_thread_file(thread_id, "wchan") >> function_name;
-  return function_name.starts_with("acct_pin_kill");
+  return function_name.starts_with("acct_pin_kill") || function_name.starts_with("pin_kill");
 }
 
 bool may_need_save(pid_t thread_id) {

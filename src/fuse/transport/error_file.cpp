@@ -2,14 +2,17 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
 #include <utility>
 
+#include "fuse/process/call_registers.h"
 #include "fuse/transport/kernel_protocol.h"
 #include "fuse/transport/raw_messages.h"
+#include "system/thread_files.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -32,6 +35,22 @@ bool is_page_clean(const FileDescriptor& file) {
   } status{};
   return syscall(kCachestatNumber, file.get(), range.data(), &status, 0) == 0 &&
          status.dirty_count == 0 && status.write_back_count == 0;
+}
+
+// Only the descriptors of the callers of syncfs lead to a detached mount.
+FileDescriptor open_failing_file(const MountLocator& locator) {
+  FileDescriptor file = locator.open_file(kFailingNodeId, kFailingNodeId, O_RDWR);
+  if (file.is_valid()) {
+    return file;
+  }
+  for (const pid_t thread_id : system::list_other_threads()) {
+    if (!file.is_valid() &&
+        parse_call_registers(read_call_text(thread_id)).value_or(CallRegisters{}).number ==
+            SYS_syncfs) {
+      file = locator.open_file(kFailingNodeId, kFailingNodeId, O_RDWR, thread_id);
+    }
+  }
+  return file;
 }
 
 }  // namespace
@@ -88,7 +107,7 @@ bool ErrorFile::try_to_serve_request(const char* request, std::string& replies) 
 }
 
 ErrorFile::Attempt ErrorFile::set_error(const MountLocator& locator) {
-  Attempt attempt{locator.open_file(kFailingNodeId, kFailingNodeId, O_RDWR)};
+  Attempt attempt{open_failing_file(locator)};
   run_with_process(attempt.file, [&](const StoreProcess& process) {
     attempt.has_succeeded = process.dirty_page(attempt.file) && fsync(attempt.file.get()) != 0;
   });

@@ -92,9 +92,10 @@ FileDescriptor MountLocator::open_root() const {
   return open_inode(root_id_, FUSE_ROOT_ID, /*thread_id=*/0);
 }
 
-FileDescriptor MountLocator::open_file(InodeId inode_id, uint64_t node_id, int flags) const {
+FileDescriptor MountLocator::open_file(InodeId inode_id, uint64_t node_id, int flags,
+                                       pid_t thread_id) const {
   return file_openers_->run_open([&] {
-    const FileDescriptor path = open_inode(inode_id, node_id, /*thread_id=*/0);
+    const FileDescriptor path = open_inode(inode_id, node_id, thread_id);
     return FileDescriptor(
         open(fmt::format("/proc/self/fd/{}", path.get()).c_str(), flags | O_CLOEXEC));
   });

@@ -31,7 +31,8 @@ class MountLocator {
   [[nodiscard]] FileDescriptor open_inode(InodeId inode_id, uint64_t node_id,
                                           pid_t thread_id) const;
   // Opens the inode with `flags` instead of O_PATH.
-  [[nodiscard]] FileDescriptor open_file(InodeId inode_id, uint64_t node_id, int flags) const;
+  [[nodiscard]] FileDescriptor open_file(InodeId inode_id, uint64_t node_id, int flags,
+                                         pid_t thread_id = 0) const;
   // Whether the thread is opening a directory as the base of a file handle. Does not block.
   [[nodiscard]] bool is_opening_mount(pid_t thread_id) const;
   // Whether the thread is in open_file. Does not block.

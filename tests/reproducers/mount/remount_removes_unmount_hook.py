@@ -7,7 +7,6 @@ Expected: the store survives.
 Control: there is no remount.
 """
 
-import ctypes
 import errno
 import mmap
 import os
@@ -15,18 +14,9 @@ import sys
 import time
 
 from support.cluster import start_cluster
-from support.files import LIBC, PAGE_BYTES, read_file, write_file
+from support.files import LIBC, MS_RDONLY, PAGE_BYTES, read_file, remount_path, write_file
 from support.processes import list_child_ids, require_within, run_command, wait_until
 from support.runner import IS_CONTROL, run_reproducer
-
-MS_RDONLY = 1
-MS_REMOUNT = 32
-
-
-def remount_path(path, flags):
-    """Returns the error number."""
-    result = LIBC.mount(None, bytes(path), None, ctypes.c_ulong(MS_REMOUNT | flags), None)
-    return 0 if result == 0 else ctypes.get_errno()
 
 
 def remove_hook(cluster):

@@ -14,11 +14,19 @@ BLOCK_BYTES = 64 * KIB
 FALLOC_FL_KEEP_SIZE = 1
 FALLOC_FL_PUNCH_HOLE = 2
 FALLOC_FL_ZERO_RANGE = 16
+MS_RDONLY = 1
+MS_REMOUNT = 32
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 
 def list_mount_points(directory):
     return list(map(str, harness.list_mount_points(Path(directory))))
+
+
+def remount_path(path, flags):
+    """Returns the error number."""
+    result = LIBC.mount(None, bytes(path), None, ctypes.c_ulong(MS_REMOUNT | flags), None)
+    return 0 if result == 0 else ctypes.get_errno()
 
 
 def write_file(path, content, mode="wb"):
