@@ -7,6 +7,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "fuse/process/thread_status.h"
 #include "system/thread_files.h"
@@ -14,18 +15,43 @@
 namespace epochfs::fuse {
 namespace {
 
-// Returns the status of the thread and those of its current ancestors.
-std::vector<ThreadStatus> read_parent_chain(pid_t thread_id) {
-  std::vector<ThreadStatus> chain;
-  for (auto status = read_thread_status(thread_id); status;
+struct ChainMember {
+  pid_t process_id = 0;
+  pid_t parent_id = 0;
+  pid_t session_id = 0;
+  pid_t group_id = 0;
+  bool is_namespace_init = false;
+
+  bool operator==(const ChainMember&) const = default;
+};
+
+std::vector<ChainMember> read_chain_once(pid_t thread_id) {
+  std::vector<ChainMember> chain;
+  for (auto status = read_thread_status(thread_id); status && status->process_id != 0;
        status = read_thread_status(status->parent_process_id)) {
-    chain.push_back(*status);
+    chain.push_back({status->process_id, status->parent_process_id, getsid(status->process_id),
+                     getpgid(status->process_id), status->is_namespace_init});
   }
   return chain;
 }
 
-void add_possible_adoption(pid_t process_id, const ThreadStatus& parent, Ancestry& ancestry) {
-  const pid_t session_id = getsid(process_id);
+// Returns the process of the thread and its current ancestors. A read ends early if one of them
+// exits meanwhile. Its child then has another parent in the next read.
+std::vector<ChainMember> read_parent_chain(pid_t thread_id) {
+  std::vector<ChainMember> chain = read_chain_once(thread_id);
+  while (true) {
+    std::vector<ChainMember> next_chain = read_chain_once(thread_id);
+    if (next_chain == chain) {
+      return chain;
+    }
+    chain = std::move(next_chain);
+  }
+}
+
+void add_possible_adoption(const ChainMember& child, const ChainMember& parent,
+                           Ancestry& ancestry) {
+  const pid_t process_id = child.process_id;
+  const pid_t session_id = child.session_id;
   if (session_id == process_id) {
     // Programs such as sshd create session leaders, and /proc does not show subreapers.
     ancestry.origins.push_back(
@@ -34,10 +60,10 @@ void add_possible_adoption(pid_t process_id, const ThreadStatus& parent, Ancestr
          .presumed_creator_id = parent.is_namespace_init ? 0 : parent.process_id});
     return;
   }
-  if (!parent.is_namespace_init && getsid(parent.process_id) == session_id) {
+  if (!parent.is_namespace_init && parent.session_id == session_id) {
     return;
   }
-  const pid_t group_id = getpgid(process_id);
+  const pid_t group_id = child.group_id;
   const bool has_leader = group_id > 0 && group_id != process_id && getpgid(group_id) == group_id;
   const bool has_session_leader = session_id > 0 && getsid(session_id) == session_id;
   ancestry.orphans.push_back(
@@ -47,7 +73,7 @@ void add_possible_adoption(pid_t process_id, const ThreadStatus& parent, Ancestr
 }
 
 void add_ancestors(pid_t thread_id, Ancestry& ancestry) {
-  const std::vector<ThreadStatus> chain = read_parent_chain(thread_id);
+  const std::vector<ChainMember> chain = read_parent_chain(thread_id);
   for (size_t index = 0; index < chain.size(); ++index) {
     const pid_t process_id = chain[index].process_id;
     if (std::ranges::count(ancestry.process_ids, process_id) != 0) {
@@ -55,7 +81,7 @@ void add_ancestors(pid_t thread_id, Ancestry& ancestry) {
     }
     ancestry.process_ids.push_back(process_id);
     if (index + 1 < chain.size()) {
-      add_possible_adoption(process_id, chain[index + 1], ancestry);
+      add_possible_adoption(chain[index], chain[index + 1], ancestry);
     }
   }
 }
@@ -107,9 +133,9 @@ bool may_be_former_ancestor(pid_t process_id, const PossibleOrphan& orphan) {
                            : getsid(process_id) != orphan.session_id) {
     return false;
   }
-  const std::vector<ThreadStatus> chain = read_parent_chain(process_id);
-  return std::ranges::count(chain, orphan.adopter_id, &ThreadStatus::process_id) != 0 &&
-         std::ranges::count(chain, orphan.process_id, &ThreadStatus::process_id) == 0;
+  const std::vector<ChainMember> chain = read_parent_chain(process_id);
+  return std::ranges::count(chain, orphan.adopter_id, &ChainMember::process_id) != 0 &&
+         std::ranges::count(chain, orphan.process_id, &ChainMember::process_id) == 0;
 }
 
 }  // namespace epochfs::fuse

@@ -208,6 +208,16 @@ std::vector<FileDescriptor> probe_candidates(HandleCandidates& candidates) {
     std::ranges::remove_copy_if(*descriptors, std::back_inserter(remaining),
                                 std::bind_front(has_other_handle, thread_id));
   }
+  // A thread that has exited during the probe leaves its descriptors unknown.
+  if (candidates.has_descriptor() && !std::ranges::all_of(thread_ids, has_address_space)) {
+    if (has_live_thread(candidates.process_id)) {
+      std::ranges::move(probe_candidates(candidates), std::back_inserter(duplicates));
+      return duplicates;
+    }
+    if (!candidates.is_caller) {
+      candidates.descriptors->clear();
+    }
+  }
   if (std::exchange(candidates.may_have_mapping, false) && !candidates.has_candidate()) {
     candidates.mapped_inode_ids =
         list_mapped_files(thread_ids.front(), candidates.file.device_number);

@@ -49,6 +49,7 @@ struct HandleCandidates {
   // process's session explains why the handle is still open.
   bool has_other_handle = false;
   pid_t orphan_id = 0;  // Unless it is 0, the process counts only as a former ancestor of that one.
+  bool is_caller = false;  // Its asynchronous request can outlive its threads.
   bool is_probed = false;
   std::optional<std::set<InodeId>> mapped_inode_ids;  // Of this mount, if the probe has read them.
 
@@ -57,9 +58,9 @@ struct HandleCandidates {
 };
 
 // Excludes each descriptor with another handle, an absent mapping, and everything if the process
-// has started after `orphan_id`. Sends kCompareHandleCommand through a duplicate of each
-// descriptor, and returns those, because closing one waits for the lock of its inode. Blocks while
-// either process is in execve.
+// has started after `orphan_id` or is an ancestor that has exited. Sends kCompareHandleCommand
+// through a duplicate of each descriptor, and returns those, because closing one waits for the lock
+// of its inode. Blocks while either process is in execve.
 [[nodiscard]] std::vector<FileDescriptor> probe_candidates(HandleCandidates& candidates);
 
 }  // namespace epochfs::fuse

@@ -266,7 +266,8 @@ Result<bool> LostLockCheck::may_rely_on_handle(Caller& caller, uint64_t file_han
         .has_other_handle =
             !may_keep_lock &&
             (process_id == opener_id ? other_opener_ids.contains(opener_id) : has_other_handle),
-        .orphan_id = ancestor.orphan_id};
+        .orphan_id = ancestor.orphan_id,
+        .is_caller = process_id == ancestors.front().process_id};
     const HandleCandidates& candidates =
         candidates_.try_emplace({process_id, ancestor.orphan_id, file_handle}, unprobed)
             .first->second;

@@ -56,7 +56,11 @@ def run_case():
             check=False,
         )
         print(result.stderr)
-        outcome = "loop device" in result.stderr, result.returncode, len(list_mount_points(mount_path))
+        outcome = (
+            "would lose stores" in result.stderr,
+            result.returncode,
+            len(list_mount_points(mount_path)),
+        )
         return (False, 0, 1) if IS_CONTROL else (True, 1, 0), outcome
 
 
