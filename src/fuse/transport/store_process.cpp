@@ -1,5 +1,6 @@
 #include "fuse/transport/store_process.h"
 
+#include <poll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -17,6 +18,7 @@ namespace epochfs::fuse {
 namespace {
 
 constexpr int kUnmapRequest = -1;  // Each other request is a descriptor of the parent.
+constexpr int kResumeIntervalMs = 100;
 
 // `parent` is a pidfd. Follows the fork of a process with threads, so it makes only
 // async-signal-safe calls.
@@ -74,9 +76,15 @@ bool StoreProcess::dirty_page(const FileDescriptor& file) const { return send_re
 bool StoreProcess::unmap_page() const { return send_request(kUnmapRequest); }
 
 bool StoreProcess::send_request(int descriptor) const {
+  if (send(socket_.get(), &descriptor, sizeof(descriptor), MSG_NOSIGNAL) <= 0) {
+    return false;
+  }
+  // A stopped child would block this request and each later one.
+  for (pollfd reply{socket_.get(), POLLIN, 0}; poll(&reply, 1, kResumeIntervalMs) <= 0;) {
+    kill(process_id_, SIGCONT);
+  }
   bool is_done = false;
-  return send(socket_.get(), &descriptor, sizeof(descriptor), MSG_NOSIGNAL) > 0 &&
-         TEMP_FAILURE_RETRY(read(socket_.get(), &is_done, sizeof(is_done))) > 0 && is_done;
+  return TEMP_FAILURE_RETRY(read(socket_.get(), &is_done, sizeof(is_done))) > 0 && is_done;
 }
 
 }  // namespace epochfs::fuse
