@@ -1,6 +1,6 @@
 # Bug 3824: a write through io_uring gives `EINTR` after another mount's shrink and extension
 
-Status: open. No fix was tried.
+Status: fixed.
 
 Found by an independent tester (a model). Version 0.4.0 does not have it.
 
@@ -11,9 +11,23 @@ It has no effect, and succeeds after a pause of 50 ms.
 
 ## Cause
 
-Inferred. After a shrink within a page, the kernel gets its size only from a later refresh. The flags of the write are unknown, so it is refused like an append that may copy over another mount's data.
-[Bug 3822](bug-3822-io-uring-write-after-truncation-gives-eintr.md) removed that only for a shrink without an extension.
+The flags of the write are unknown, so it is refused if it may be an append at a replaced size. A trace of the daemon showed why those sizes had not expired:
+
+- After a shrink within a page, the kernel gets its size only from a later refresh. Until then, the update for an extension raised the kernel's size without recording it.
+  The write then found a new size, and counted as concurrent with that raise.
+- No size expired while such a shrink was unapplied.
+
+By the code, an update was also answered before the sizes had expired, so the next write raced with that.
+
+## Fix
+
+Each extension is recorded. During an unapplied shrink, the sizes below the raised one expire. The update is answered once they have, unless a local call holds the lock of the inode.
+The test for such a holder counted each queued wait for the lock as blocked, and now inspects the first one.
 
 ## Tests
 
-`tests/reproducers/programs/io_uring_write_after_two_resizes_gives_eintr.py` is an expected failure.
+`tests/reproducers/programs/io_uring_write_after_two_resizes_gives_eintr.py`
+
+## Cost
+
+A resize waits for one more notification on each mount that has the file open for writing, or for 2 ms if an unidentified call holds the lock there.

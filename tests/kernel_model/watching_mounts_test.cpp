@@ -189,6 +189,26 @@ TEST_F(WatchingMounts, ALongAppendWhoseSizeIsUnreadableLeavesNoFalseEndOfAWritab
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(size_bytes, 2 * kPageBytes) << "bug 3482", "bug 3482");
 }
 
+TEST_F(WatchingMounts, AnIoUringWriteAtAFormerSizeSucceedsAfterRacingTruncations) {
+  for (Duration delay = 0ms; delay < 200ms; delay += 10ms) {
+    const std::string path = fmt::format("d/{}", delay.count());
+    ASSERT_OK(remote_.create_file("/" + path, std::string(4098, 'a')));
+    File file;
+    run_thread(first_, [&] { file = open_file(first_, path, O_WRONLY).value(); });
+    second_.scheduler.start_thread("truncate", [&] {
+      ASSERT_OK(truncate_file(open_file(second_, path, O_WRONLY).value(), 8193));
+    });
+    cluster_.run_for(delay);
+    run_thread(first_, [&] { ASSERT_OK(truncate_file(file, 4097)); });
+    cluster_.run_for(1s);
+    run_thread(first_, [&] {
+      first_.scheduler.get_current_thread().interface = CallInterface::kIoUring;
+      EXPECT_THAT(write_file(file, 4098, "b"), Succeeds()) << "delay=" << delay.count();
+      file = {};
+    });
+  }
+}
+
 TEST_F(WatchingMounts, AMoveReachesAKernelThatRenamesWithinAnotherDirectory) {
   EXPECT_THAT(move_watched_directories(0s, "e/old/renamed"),
               testing::UnorderedElementsAre("/d/new/build", "/e/old/renamed"));

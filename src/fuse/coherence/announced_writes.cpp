@@ -175,7 +175,7 @@ Result<bool> WriteCoherence::prepare_announced_write(Request& request, client::O
     return requests_.wait_for_activity(request, inode_id);
   }
   AppendState& state = append_states_[inode_id];
-  request.may_be_misplaced |= state.raise_sequence != 0 &&
+  request.may_be_misplaced |= state.raise_sequence != 0 && inode.may_append_over_data() &&
                               request.data_change != DataChange::kAtOffset &&
                               std::ranges::count(state.informed_thread_ids, request.thread_id) == 0;
   if (request.holds_inode_lock) {
@@ -411,7 +411,6 @@ void WriteCoherence::record_announcement(const Request& request, InodeId inode_i
 
 // Only the current holder of the inode's lock can append at the previous size.
 void WriteCoherence::record_raised_size(InodeId inode_id) {
-  expire_outdated_sizes(inode_id);
   const KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode == nullptr || inode->mappable_count == 0) {
     return;
@@ -425,17 +424,7 @@ void WriteCoherence::record_raised_size(InodeId inode_id) {
     PROBE("fuse.stalled_write_overtaken");
     resizes_.set_unknown_data(inode_id, true);
   }
-  if (inode->former_size_filter == 0) {
-    return;
-  }
-  // The lock has been free since an update raised the kernel's size to this one.
-  if (inode->outdated_sizes.end == 0 && !inode->has_shrunk &&
-      inode->former_size_filter != UINT64_MAX) {
-    return;
-  }
-  // After a shrink, an append at a replaced size copies beyond the data of the file.
-  if (inode->outdated_sizes.begin > inode->reported.size_bytes &&
-      inode->former_size_filter != UINT64_MAX) {
+  if (!inode->may_append_over_data()) {
     return;
   }
   AppendState& state = append_states_[inode_id];

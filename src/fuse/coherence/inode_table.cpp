@@ -38,6 +38,12 @@ bool KernelInode::is_recent_size(uint64_t offset) const {
           may_append_at(offset));
 }
 
+bool KernelInode::may_append_over_data() const {
+  return former_size_filter == UINT64_MAX ||
+         (former_size_filter != 0 &&
+          (outdated_sizes.end == 0 ? has_shrunk : outdated_sizes.begin <= reported.size_bytes));
+}
+
 uint32_t hash_acl(const proto::Access& access) {
   const proto::ExtendedAttribute* acl = find_extended_attribute(access, kAccessAclName);
   return acl == nullptr ? 0 : static_cast<uint32_t>(std::hash<std::string>()(acl->value()));

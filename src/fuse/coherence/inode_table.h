@@ -27,6 +27,8 @@ struct KernelInode {
   [[nodiscard]] bool may_append_at(uint64_t offset) const;
   // The same without the sizes that were replaced before the lock of the inode was last free.
   [[nodiscard]] bool is_recent_size(uint64_t offset) const;
+  // Whether such an append can have an offset below the reported size.
+  [[nodiscard]] bool may_append_over_data() const;
 
   uint64_t lookup_count = 0;
   // The keys of its cached names. Some may be outdated or repeated.

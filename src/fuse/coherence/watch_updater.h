@@ -96,6 +96,8 @@ class WatchUpdater : CoherenceContext {
                           const Task& on_done);
   void apply_committed_size(InodeId inode_id, uint64_t read_sequence, const Task& on_done,
                             const proto::Status* status);
+  void answer_after_expiry(InodeId inode_id, uint64_t size_bytes, const Task& on_done);
+  void poll_condition(const std::function<bool()>& is_done, const Task& on_done);
 
   // departed_directories.cpp
   Result<bool> has_left_mount(client::Operation& operation, InodeId directory_id);

@@ -47,7 +47,9 @@ class WriteCoherence : CoherenceContext {
   tl::unexpected<Error> refuse_ambiguous_write(Request& request, client::Operation& operation,
                                                std::string_view data);
   void record_fill(const Request& fill, KernelInode& inode);
-  void expire_outdated_sizes(InodeId inode_id);
+  // Returns the result of Kernel::pass_inode_lock, or null if `on_expired` will not run.
+  std::function<bool()> expire_outdated_sizes(
+      InodeId inode_id, uint64_t size_bytes, const Task& on_expired = [] {});
   void record_write_result(const Request& request, std::errc code);
   // Counts the failed write-backs of the file since it has had a mappable handle.
   [[nodiscard]] uint64_t get_lost_write_back_count(InodeId inode_id) const;

@@ -202,20 +202,19 @@ void KernelNotifier::drop_names(uint64_t parent_node_id, std::vector<std::string
   });
 }
 
+// The job can follow an earlier one, which then sleeps on the lock in its place.
 std::function<bool()> KernelNotifier::pass_inode_lock(InodeId inode_id, Task on_done) {
-  const auto sender_id = std::make_shared<std::atomic<pid_t>>(0);
-  const auto is_started = std::make_shared<std::atomic<bool>>(false);
-  const bool is_queued = submit_lock_job(inode_id, [=, this, on_done = std::move(on_done)] {
-    *is_started = true;
-    *sender_id = gettid();
+  const auto is_done = std::make_shared<std::atomic<bool>>(false);
+  submit_lock_job(inode_id, [=, this, on_done = std::move(on_done)] {
     send_entry_invalidation(get_device(), channel_.get_node_id(inode_id), ".",
                             /*is_expire_only=*/true);
-    *sender_id = 0;
+    *is_done = true;
     return on_done;
   });
-  return [=] {
-    return (is_queued && !*is_started) ||
-           (is_sleeping_in_notification(*sender_id) && *sender_id != 0);
+  return [=, this] {
+    const pid_t sender_id = get_lock_job_thread(inode_id);
+    return is_sleeping_in_notification(sender_id) && get_lock_job_thread(inode_id) == sender_id &&
+           !*is_done;
   };
 }
 
@@ -369,25 +368,35 @@ void KernelNotifier::submit_job(Job job) {
   }
 }
 
-bool KernelNotifier::submit_lock_job(InodeId inode_id, Job job) {
+void KernelNotifier::submit_lock_job(InodeId inode_id, Job job) {
   {
     const MutexLock lock(mutex_);
     if (const auto [entry, is_first] = lock_jobs_.try_emplace(inode_id); !is_first) {
-      entry->second.push_back(std::move(job));
-      return true;
+      entry->second.later_jobs.push_back(std::move(job));
+      return;
     }
   }
   start_lock_job(inode_id, std::move(job));
-  return false;
+}
+
+pid_t KernelNotifier::get_lock_job_thread(InodeId inode_id) {
+  const MutexLock lock(mutex_);
+  const auto queue = lock_jobs_.find(inode_id);
+  return queue == lock_jobs_.end() ? 0 : queue->second.thread_id;
 }
 
 void KernelNotifier::start_lock_job(InodeId inode_id, Job job) {
   submit_job([this, inode_id, job = std::move(job)] {
+    {
+      const MutexLock lock(mutex_);
+      lock_jobs_.at(inode_id).thread_id = gettid();
+    }
     Task completion = job();
     Job next_job;
     {
       const MutexLock lock(mutex_);
-      std::list<Job>& jobs = lock_jobs_.at(inode_id);
+      auto& [thread_id, jobs] = lock_jobs_.at(inode_id);
+      thread_id = 0;
       if (jobs.empty()) {
         lock_jobs_.erase(inode_id);
         return completion;

@@ -59,11 +59,17 @@ class KernelNotifier final : public Kernel {
  private:
   // Runs on a thread of the pool, and returns a task for the runtime, or nothing.
   using Job = std::function<Task()>;
+  struct LockJobQueue {
+    pid_t thread_id = 0;  // Runs the first job. 0 until that has started.
+    std::list<Job> later_jobs;
+  };
 
   void submit_job(Job job);
   // For a job that waits only for the lock of the inode. Those run in order, so that a lock that
-  // stays held blocks one thread. Returns whether `job` follows an earlier one.
-  bool submit_lock_job(InodeId inode_id, Job job);
+  // stays held blocks one thread.
+  void submit_lock_job(InodeId inode_id, Job job);
+  // Returns the thread that runs such a job, or 0.
+  [[nodiscard]] pid_t get_lock_job_thread(InodeId inode_id);
   void start_lock_job(InodeId inode_id, Job job);
   // Requires `mutex_`.
   void start_thread() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -79,8 +85,8 @@ class KernelNotifier final : public Kernel {
   std::condition_variable_any job_added_;
   std::condition_variable_any state_changed_;
   std::deque<Job> jobs_ ABSL_GUARDED_BY(mutex_);
-  // For each inode with a submitted lock job, the later ones.
-  std::map<InodeId, std::list<Job>> lock_jobs_ ABSL_GUARDED_BY(mutex_);
+  // For each inode with a submitted lock job.
+  std::map<InodeId, LockJobQueue> lock_jobs_ ABSL_GUARDED_BY(mutex_);
   std::vector<Task> completions_ ABSL_GUARDED_BY(mutex_);
   size_t idle_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t started_job_count_ ABSL_GUARDED_BY(mutex_) = 0;
