@@ -171,7 +171,8 @@ class WriteCoherence : CoherenceContext {
 
   // writes.cpp
   void record_failed_write(InodeId inode_id);
-  Result<void> check_append_continuity(Request& request, client::Operation& operation);
+  Result<void> check_append_continuity(Request& request, client::Operation& operation,
+                                       bool is_append);
   Result<void> prepare_direct_write(Request& request, const KernelInode& inode, bool is_append);
   Result<void> prepare_cached_write(Request& request, client::Operation& operation,
                                     std::string_view data);
