@@ -31,4 +31,4 @@ The same command restores `tester-racing-recorders`, which checks locks, access 
 `tester-racing-errors` has the latest recorders, which also judge errors; `tests/record_checker/run_all.py` runs them. `tester-path-fuzzers`, `tester-client-fixes` and
 `tester-operator-procedures` have the other testers' random tests and procedures.
 
-`attempt-1090`, `attempt-3220` and `attempt-3222` are the failed attempts at those bugs. `attempt-3406` passed its script, but has had no review and no tester.
+`attempt-1090`, `attempt-3220` and `attempt-3222` are the failed attempts at those bugs. So is `attempt-521`. `attempt-3406` passed its script, but has had no review and no tester.

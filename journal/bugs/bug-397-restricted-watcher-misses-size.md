@@ -1,6 +1,6 @@
 # Bug 397: a restricted mount misses an append after a `chmod` or rename
 
-Status: partly fixed. The rest is open.
+Status: fixed, except for a limit.
 
 Found by an independent tester (a model).
 
@@ -34,4 +34,4 @@ One request per second for each open file that was resized beneath a closed ance
 ## Kernel source (6.12.124)
 
 P3 forbids sending the size while the ancestor is closed, and the kernel then uses `i_size` without a request; see bugs 52 and 65.
-The delay after the ancestor is opened is not a limit of the kernel. To remove it, each `chmod` would have to wait for the watchers of all files beneath it, which was not tried.
+The delay after the ancestor is opened is not a limit of the kernel. Bug 521 has the failed attempt to remove it.
