@@ -51,7 +51,8 @@ def run_case():
         else:
             fcntl.fcntl(append_descriptor, fcntl.F_SETFL, os.O_APPEND)
             append = writer.submit(os.write, append_descriptor, buffer)
-        require_within(lambda: ("filemap_fault" if IS_DIRECT else "folio") in state_path.read_text())
+        function_name = "filemap_fault" if IS_DIRECT else "folio"
+        require_within(lambda: function_name in state_path.read_text())
         if IS_CONTROL:
             cluster.send_signal("mount-2", signal.SIGCONT)
             append.result(30)
