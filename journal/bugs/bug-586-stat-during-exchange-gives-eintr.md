@@ -24,3 +24,8 @@ That part is undone. The daemon holds only the revalidation of a call that has n
 ## Cost
 
 The remaining cases of bug 500.
+
+## Correction of the script
+
+On an overloaded machine, it gave `ESTALE` in 1 of 24 runs. An instrumented copy saw 30 such errors. 28 of those calls overlapped two or three exchanges, which is limit 72. The other two overlapped one and took over 2 s,
+probably beside the unfinished update of the previous exchange. The next exchange now also waits for the calls that overlapped the last one. Each error still fails the script.

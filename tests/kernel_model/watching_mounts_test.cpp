@@ -124,6 +124,29 @@ class WatchingMounts : public testing::Test {
     EXPECT_EQ(find_dentry({directory.parent, "build"}).get(), &directory);
   }
 
+  // The other mount renames a working directory with `flags` while a preempted thread walks its old
+  // path. Each round starts the rename later.
+  void check_move_beside_revalidation(unsigned flags) {
+    const Dentry& directory = open_directory(first_, "d/old/build");
+    std::string path = "d/old/build";
+    std::string other_path = "d/new/build";
+    for (Duration delay = 0ms; delay < 400ms; delay += 20ms) {
+      bool has_returned = false;
+      first_.scheduler.start_thread("stat", [&] {
+        first_.scheduler.get_current_thread().scheduling_delay = 100ms;
+        std::ignore = stat_path(first_, path);
+        has_returned = true;
+      });
+      cluster_.run_for(delay);
+      run_thread(second_, [&] { ASSERT_OK(rename_entry(second_, path, other_path, flags)); });
+      run_until([&] { return has_returned; });
+      std::swap(path, other_path);
+      EXPECT_EQ(get_kernel_path(directory), '/' + path);
+      EXPECT_EQ(find_dentry({directory.parent, "build"}).get(), &directory) << delay.count();
+      run_thread(first_, [&] { ASSERT_OK(stat_path(first_, path)); });
+    }
+  }
+
   uint64_t append_with_unreadable_size(int flags, const std::string& data);
 
   SimulatedCluster cluster_{{.site_count = 2}};
@@ -148,6 +171,29 @@ TEST_F(WatchingMounts, AMoveReachesAKernelWithAnOutdatedAbsentTarget) {
 TEST_F(WatchingMounts, AMoveReachesAKernelWithAnOutdatedReplacedTarget) {
   ASSERT_OK(remote_.create_directory("/d/new/build"));
   check_move_to_locked_directory();
+}
+
+TEST_F(WatchingMounts, AFailedRevalidationLeavesAMovedDentryHashed) {
+  check_move_beside_revalidation(0);
+}
+
+TEST_F(WatchingMounts, AFailedRevalidationLeavesAnExchangedDentryHashed) {
+  ASSERT_OK(remote_.create_directory("/d/new/build"));
+  check_move_beside_revalidation(RENAME_EXCHANGE);
+}
+
+// The local rename makes the names of "d/old" uncached, so each walk revalidates the old name.
+TEST_F(WatchingMounts, AMoveBeneathTheFormerNameWaitsForNoTimeout) {
+  ASSERT_OK(remote_.create_directory("/d/old/other"));
+  const Dentry& directory = open_directory(first_, "d/old/build");
+  open_directory(second_, "d/old/other");
+  run_thread(first_, [&] { ASSERT_OK(rename_entry(first_, "d/old/other", "d/old/moved", 0)); });
+  run_thread(second_, [&] { ASSERT_OK(rename_entry(second_, "d/old/build", "d/old/next", 0)); });
+  ASSERT_OK(remote_.create_directory("/d/old/build"));
+  const Duration start_time = cluster_.get_world().get_elapsed_time();
+  run_thread(second_, [&] { ASSERT_OK(rename_entry(second_, "d/old/next", "d/old/build/a", 0)); });
+  EXPECT_LT(cluster_.get_world().get_elapsed_time() - start_time, 1s);
+  EXPECT_EQ(get_kernel_path(directory), "/d/old/build/a");
 }
 
 // Returns the kernel's size of a file of one byte that is open with `flags`, after the other mount

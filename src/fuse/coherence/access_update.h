@@ -45,6 +45,7 @@ struct AccessUpdate : Request {
   uint32_t refused_walk_count = 0;           // See NameCoherence::get_refused_walk_count.
   bool was_walk_refused = false;             // Until the next walk.
   bool has_no_path = false;                  // The credential may not read it.
+  uint64_t walk_end_sequence = 0;            // The last sequence at the end of its last walk.
   bool is_path_current = false;
   bool has_ended = false;
   int64_t blocked_poll_count = 0;  // Consecutive polls of its walk while no request was held.

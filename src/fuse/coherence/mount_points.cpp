@@ -68,6 +68,7 @@ InodeId NameCoherence::start_revalidation(Request& request, InodeId parent_id,
     const InodeId child_id = inodes_.get_dentry_child(parent_id, name);
     const bool is_directory = child_id != 0 && inodes_.find_inode(child_id)->is_directory;
     request.revalidation = Revalidation{is_directory ? child_id : 0};
+    track_revalidation(request, parent_id, name);
   }
   return request.revalidation->directory_id;
 }

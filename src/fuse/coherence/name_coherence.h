@@ -16,6 +16,7 @@
 #include <utility>
 #include <vector>
 
+#include "fuse/coherence/access_update.h"
 #include "fuse/coherence/coherence_context.h"
 
 namespace epochfs::fuse {
@@ -112,6 +113,12 @@ class NameCoherence : CoherenceContext {
     return moving_directory_ids_.contains(directory_id);
   }
   void forget_substitution(InodeId inode_id) { substituted_ids_.erase(inode_id); }
+
+  // failed_revalidations.cpp
+  // Reports the answer to any request. `code` is zero for a success.
+  void finish_revalidation(const Request& request, std::errc code);
+  // Whether a revalidation of its old name can leave the dentry unhashed that `update` has moved.
+  [[nodiscard]] bool may_unhash_dentry(const AccessUpdate& update) const;
 
   // mount_points.cpp
   // Returns the directory whose dentry the LOOKUP may revalidate, or 0. Call it at the arrival.
@@ -214,6 +221,19 @@ class NameCoherence : CoherenceContext {
                                                            InodeId parent_id,
                                                            std::string_view name);
 
+  // failed_revalidations.cpp
+  using RevalidationKey = std::pair<uint64_t, InodeId>;  // The arrival sequence and the directory.
+  // A LOOKUP that may revalidate the dentry of a directory, until that dentry is hashed again.
+  struct TrackedRevalidation {
+    RequestPointer request;  // Null once it is answered.
+    InodeId parent_id = 0;
+    std::string name;
+    bool was_recorded = false;              // The directory had the name when the request arrived.
+    uint64_t rehash_sequence = UINT64_MAX;  // Set when the update that hashes the dentry starts.
+  };
+  void track_revalidation(Request& request, InodeId parent_id, std::string_view name);
+  void rehash_dentry(const RevalidationKey& key);
+
   // mount_points.cpp
   Result<bool> revalidates_directory(Request& request, InodeId directory_id);
   Result<std::optional<EntryReply>> keep_mounts(Request& request, client::Operation& operation,
@@ -238,6 +258,7 @@ class NameCoherence : CoherenceContext {
   void fence_placeholders(Request& request);
   void record_link_change(InodeId inode_id);
 
+  std::map<RevalidationKey, TrackedRevalidation> tracked_revalidations_;
   absl::btree_multiset<InodeId> moving_directory_ids_;
   absl::btree_set<InodeId> unmovable_directory_ids_;  // See refuse_revalidation.
   std::vector<Task> move_callbacks_;                  // Run when the next of those has moved.

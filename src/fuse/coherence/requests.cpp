@@ -65,6 +65,7 @@ void RequestTracker::track_request(Request& request) {
 void RequestTracker::finish_request(Request& request, std::errc code) {
   names_.record_restart(request);
   names_.finish_mount_move(request);
+  names_.finish_revalidation(request, code);
   if (request.kind == RequestKind::kMutation && !replies_.has_reply(request.thread_id)) {
     if (request.is_truncation) {
       writes_.record_failed_truncation(request);

@@ -121,6 +121,14 @@ Result<void> WatchUpdater::update_path(AccessUpdate& update, client::Operation& 
     });
     return tl::unexpected(Error{kPostponed});
   }
+  if (update.is_path_current && !update.remaining_dentries) {
+    // The timeouts of a walk also end this wait.
+    if (update.on_done && names_.may_unhash_dentry(update)) {
+      update.walk_start_time = update.walk_start_time.value_or(runtime_.get_time());
+      return requests_.poll_request(update);
+    }
+    update.walk_start_time.reset();
+  }
   return unhash_misnamed_dentries(update, operation);
 }
 
@@ -188,6 +196,7 @@ tl::unexpected<Error> WatchUpdater::walk_path(AccessUpdate& update, std::string 
       std::move(path), [this, &update, on_done, refused_count = names_.get_refused_walk_count(),
                         end_walk = start_walk(update)](InodeId found_id, const Task& close_path) {
         update.is_path_current = found_id == update.inode_id;
+        update.walk_end_sequence = requests_.get_last_sequence();
         update.was_walk_refused = found_id == 0 &&
                                   refused_count != names_.get_refused_walk_count() &&
                                   ++update.refused_walk_count <= kMaxRefusedWalkCount;
