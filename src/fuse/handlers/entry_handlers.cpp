@@ -164,7 +164,7 @@ void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, c
       handle,
       [inode_id, entry = EntryName{parent_id, name}](FuseRequest& request,
                                                      client::Operation& operation) -> Result<void> {
-        RETURN_IF_ERROR(recheck_access(request, operation, entry.parent_id, W_OK | X_OK));
+        RETURN_IF_ERROR(recheck_changed_parent(request, operation, entry.parent_id));
         RETURN_IF_ERROR(recheck_link_source(request, operation, inode_id));
         Coherence& coherence = get_adapter(request.handle).get_coherence();
         RETURN_IF_ERROR(recheck_link_paths(request, operation, inode_id, entry.parent_id));
@@ -199,7 +199,7 @@ void handle_removal(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
       [entry = EntryName{parent_id, name}](FuseRequest& request,
                                            client::Operation& operation) -> Result<void> {
         keep_dentry_after_signal(request, entry);
-        RETURN_IF_ERROR(recheck_access(request, operation, entry.parent_id, W_OK | X_OK));
+        RETURN_IF_ERROR(recheck_changed_parent(request, operation, entry.parent_id));
         RETURN_IF_ERROR(recheck_paths(request, operation, {entry.parent_id}));
         enable_entry_rechecks(request, operation);
         Coherence& coherence = get_adapter(request.handle).get_coherence();
@@ -218,8 +218,8 @@ Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
                           client::RenameMode mode) {
   keep_dentry_after_signal(request, source);
   keep_dentry_after_signal(request, target);
-  RETURN_IF_ERROR(recheck_access(request, operation, source.parent_id, W_OK | X_OK));
-  RETURN_IF_ERROR(recheck_access(request, operation, target.parent_id, W_OK | X_OK));
+  RETURN_IF_ERROR(recheck_changed_parent(request, operation, source.parent_id));
+  RETURN_IF_ERROR(recheck_changed_parent(request, operation, target.parent_id));
   RETURN_IF_ERROR(recheck_paths(request, operation, {source.parent_id, target.parent_id}));
   enable_entry_rechecks(request, operation);
   Coherence& coherence = get_adapter(request.handle).get_coherence();

@@ -155,10 +155,11 @@ Result<void> confirm_owner_rights(const FuseRequest& request, InodeId inode_id,
 Result<client::InodeView> create_object(FuseRequest& request, client::Operation& operation,
                                         InodeId parent_id, std::string_view name,
                                         client::CreateOptions options) {
-  RETURN_IF_ERROR(recheck_access(request, operation, parent_id, W_OK | X_OK));
   if (options.type == proto::FILE_TYPE_SOCKET) {  // The kernel does not restart bind.
+    RETURN_IF_ERROR(recheck_access(request, operation, parent_id, W_OK | X_OK));
     RETURN_IF_ERROR(recheck_creation_path(request, operation, parent_id));
   } else {
+    RETURN_IF_ERROR(recheck_changed_parent(request, operation, parent_id));
     RETURN_IF_ERROR(recheck_paths(request, operation, {parent_id}));
   }
   ASSIGN_OR_RETURN(const proto::Access* parent, operation.get_access(parent_id));

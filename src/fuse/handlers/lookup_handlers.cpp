@@ -217,8 +217,8 @@ Result<void> look_up_name(FuseRequest& request, client::Operation& operation, In
           coherence.get_watches().look_up_temporary_name(request, name)) {
     return reply_to_temporary_name(request, *inode_id);
   }
-  RETURN_IF_ERROR(recheck_access(request, operation,
-                                 coherence.get_names().resolve_placeholder(parent_id), X_OK));
+  RETURN_IF_ERROR(recheck_searched_parent(request, operation,
+                                          coherence.get_names().resolve_placeholder(parent_id)));
   RETURN_IF_ERROR(recheck_lookup_path(request, operation, parent_id, name));
   const bool is_unchecked = has_unchecked_path(request, parent_id);
   const InodeId old_child_id =

@@ -178,7 +178,9 @@ Result<std::vector<PassedAncestor>> select_ancestors_of_call(
       return !has_waited_during_recall(request, ancestor) &&
              (ancestor.is_target || call.kind != SystemCallKind::kPathWalk);
     }
-    return use != PathUse::kRestartable;
+    // No later request could restart an entry call whose parent is denied.
+    return use != PathUse::kRestartable &&
+           !(use == PathUse::kPrecedesEntry && call.accepts_placeholder && ancestor.is_unreachable);
   });
   return ancestors;
 }
@@ -342,7 +344,57 @@ Result<void> recheck_ancestors(FuseRequest& request, client::Operation& operatio
   return result;
 }
 
+// Returns the unchecked ancestors of a directory that the servers deny to the credential. `check`
+// is the result of its recheck_access.
+std::vector<PassedAncestor> find_unreachable_ancestors(FuseRequest& request,
+                                                       client::Operation& operation,
+                                                       InodeId directory_id,
+                                                       const Result<void>& check) {
+  if (check || check.error().code != std::errc::permission_denied ||
+      get_coherence(request).get_requests().is_own_request(request) ||
+      !is_denied(operation.get_access(directory_id))) {
+    return {};
+  }
+  std::vector<PassedAncestor> ancestors = find_unchecked_ancestors(request, {directory_id});
+  for (PassedAncestor& ancestor : ancestors) {
+    ancestor.is_unreachable = true;
+  }
+  return ancestors;
+}
+
 }  // namespace
+
+Result<void> recheck_changed_parent(FuseRequest& request, client::Operation& operation,
+                                    InodeId parent_id) {
+  Result<void> check = recheck_access(request, operation, parent_id, W_OK | X_OK);
+  RETURN_IF_ERROR(recheck_ancestors(
+      request, operation, find_unreachable_ancestors(request, operation, parent_id, check)));
+  return check;
+}
+
+// See recheck_lookup_path for the lookups whose error restarts no call.
+Result<void> recheck_searched_parent(FuseRequest& request, client::Operation& operation,
+                                     InodeId parent_id) {
+  Result<void> check = recheck_access(request, operation, parent_id, X_OK);
+  const std::vector<PassedAncestor> ancestors =
+      find_unreachable_ancestors(request, operation, parent_id, check);
+  if (ancestors.empty()) {
+    return check;
+  }
+  ASSIGN_OR_RETURN(const SystemCall call,
+                   get_coherence(request).get_requests().read_system_call(request));
+  const std::string stack = read_kernel_stack(request.thread_id);
+  if (is_revalidation_stack(stack)) {
+    return make_closed_error(kDentryRefused, {ancestors.front()});
+  }
+  if (!call.may_create_entry) {
+    RETURN_IF_ERROR(recheck_ancestors(request, operation, ancestors));
+  } else if (stack.find("filename_create") != std::string::npos) {
+    // The kernel then continues with the creation, which restarts or is denied.
+    return make_closed_error(std::errc::no_such_file_or_directory, {ancestors.front()});
+  }
+  return check;
+}
 
 Result<void> recheck_paths(FuseRequest& request, client::Operation& operation,
                            absl::Span<const InodeId> directory_ids) {

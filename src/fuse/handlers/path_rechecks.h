@@ -49,6 +49,13 @@ void record_permission_step(const FuseRequest& request, const client::InodeView&
 [[nodiscard]] Result<const proto::Access*> get_reachable_access(FuseRequest& request,
                                                                 client::Operation& operation,
                                                                 InodeId inode_id);
+// Like recheck_access for a change of entries. If the credential cannot reach the directory, its
+// path may now name another one, so the call restarts.
+[[nodiscard]] Result<void> recheck_changed_parent(FuseRequest& request,
+                                                  client::Operation& operation, InodeId parent_id);
+// The same for a LOOKUP.
+[[nodiscard]] Result<void> recheck_searched_parent(FuseRequest& request,
+                                                   client::Operation& operation, InodeId parent_id);
 // For a LINK.
 [[nodiscard]] Result<void> recheck_link_paths(FuseRequest& request, client::Operation& operation,
                                               InodeId inode_id, InodeId parent_id);
