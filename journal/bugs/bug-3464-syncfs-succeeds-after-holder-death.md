@@ -1,6 +1,6 @@
 # Bug 3464: a repeated `syncfs` succeeds once the daemon and its holder are dead
 
-Status: open.
+Status: a limit.
 
 Found by a developer (a model), in the fix of [bug 3009](bug-3009-syncfs-succeeds-after-abandoned-flush.md).
 
@@ -14,9 +14,10 @@ By the source, Linux 6.16 and 6.17 also give only one error to the callers that 
 
 The failed write leaves the page of the relay clean, and the kernel reports the error of the file system once to each descriptor.
 
-## Why it stays
+## Proof
 
-Those kernels send no request for `syncfs`, and no process remains that could dirty the page again.
+Those kernels send no request for `syncfs`, and no process remains that could dirty the page again. So the call returns only the two stored errors, and reading them clears them for its
+descriptor. Only a new failed write sets either. A further holder would move the limit to the kill of that one.
 
 ## Tests
 

@@ -23,7 +23,9 @@ A lease that starts between the read of `/proc/locks` and the open is broken; th
 access mode, and `sync_file_range` refuses `O_PATH`. The write-backs without an open are worse:
 
 - A drop of the pages [loses data](bug-3011-local-call-discards-read-into-mapping.md).
-- By the source, a duplicate of the program's descriptor would consume its write-back error, and its close takes the lock of the inode.
+- The branch `attempt-3468` duplicates a descriptor of the program instead. It broke no lease in 6 of 6 runs, all of which broke one without it. But it failed 6 of 16 cases of
+  `test_local_write_back_keeps_the_mapped_pages`, against none of 32: the file's pages were read again, and such a drop can lose data. That cause was not traced, so a repair of it is left to try.
+  The attempt also scans all processes for each file. By the source, a duplicate consumes the program's write-back error, and its close takes the lock of the inode.
 
 ## Tests
 

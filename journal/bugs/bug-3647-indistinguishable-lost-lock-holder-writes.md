@@ -1,12 +1,12 @@
 # Bug 3647: a holder of a lost lock that looks like an unrelated process still writes
 
-Status: open. It is the remainder of [bug 3521](bug-3521-daemon-of-lost-lock-holder-writes.md). [Bug 3648](bug-3648-mapping-beside-other-handle-keeps-lost-lock.md) was its case with a mapping.
+Status: a limit. It is the remainder of [bug 3521](bug-3521-daemon-of-lost-lock-holder-writes.md). [Bug 3648](bug-3648-mapping-beside-other-handle-keeps-lost-lock.md) was its case with a mapping.
 
 Found by a developer (a model).
 
 ## Symptom
 
-An orphan without the lock's descriptor gets no `EIO` if a subreaper of its own session has adopted it. By the code, nor does a daemon whose subreaper has the same cgroup, or that has left the holder's cgroup.
+An orphan without the lock's descriptor gets no `EIO` if a subreaper of its own session has adopted it. Nor does a daemon that has left the holder's cgroup, or by the code one whose subreaper has the same cgroup.
 
 By the code, a daemon can also store to a page that another process loads, after one of its stores has raced with the drop of a refused page. That store is discarded, but its write-back
 cannot wait for the start times, and marks the daemon's handle as verified.
@@ -21,6 +21,8 @@ Let a process S start the holder. In one history, S is a subreaper and adopts a 
 The first must get `EIO`, and the second must continue. On Linux 7.3 their `status` and `stat` differed only in process ids, addresses and usage counters, and their
 cgroups were equal. Those files of S did not show `PR_SET_CHILD_SUBREAPER`. So each rule gives both the same answer.
 
+Likewise, Linux does not record the former cgroups of a process. A daemon that has moved has the parent, session and cgroup of one that an unrelated process has started there.
+
 ## Attempts
 
 | Rule | Result |
@@ -33,4 +35,4 @@ Tracing each fork needs the process connector ([bug 3520](bug-3520-orphan-of-los
 
 ## Tests
 
-`tests/reproducers/sharing/indirect_holders_of_lost_lock_write.py --subreaper` is an expected failure.
+`tests/reproducers/sharing/indirect_holders_of_lost_lock_write.py --subreaper` is an expected failure, and so is `--cgroup`.

@@ -15,6 +15,10 @@ By the code, no `umount` beside a bind mount saves while the restart of a killed
 
 `group_pin_kill` closes accounting files until the file system has none. So no hook exists when the call returns, and a store to a mapped page sends no request that could wait for the next one.
 
+## Attempts
+
+The branch `attempt-3962` starts the next hook before it answers any FLUSH, as for a killed hook. `remount,ro` then closed each new hook, and had not returned after 15 s.
+
 ## Tests
 
 `tests/reproducers/mount/umount_precedes_hook_restart.py --busy` is an expected failure.

@@ -15,8 +15,9 @@ By the code, `Caller::get_set_id_bits_to_clear` still takes unknown groups for n
 
 ## Attempts
 
-None was built. Unlike an ACL change, neither the SETATTR of a `chown` nor a direct WRITE carries the kernel's decision on this bit.
-Keeping it for unknown groups would keep it for a nonmember too.
+Unlike an ACL change, neither the SETATTR of a `chown` nor a direct WRITE carries the kernel's decision on this bit.
+The branch `attempt-887` keeps the bit for unknown groups. The script's member then kept it, but so did its nonmember, whose bit ext4 clears.
+Both send the same user, group and flags, from a thread that is root.
 
 ## Since the daemon needs root
 

@@ -6,7 +6,7 @@ Expected: EIO for each holder and descendant, and success for each unrelated pro
 (docs/processes.md#lost-locks). With --daemon, the orphans have their own sessions.
 With --subreaper, a process of the holder's session adopts the orphan. With --ambiguous-mapping, the
 process has a mapping and another handle of the file.
-With --control, no lock is lost, and all succeed.
+With --cgroup, a daemon has moved to another cgroup. With --control, no lock is lost, and all succeed.
 """
 
 import ctypes
@@ -19,7 +19,7 @@ import time
 
 from support.cluster import start_cluster
 from support.files import LIBC, get_outcome, write_file
-from support.processes import require_within
+from support.processes import create_pids_cgroup, require_within, wait_until
 from support.runner import IS_CONTROL, run_reproducer
 
 # The kernel records the start of a process in ticks of 10 ms.
@@ -45,6 +45,8 @@ def run_steps(name, steps, lock_path, signal_directory):
             os.setpgid(0, 0)
         elif step == "subreaper":
             assert LIBC.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
+        elif step == "cgroup":
+            (signal_directory / "cgroup/cgroup.procs").write_text("0")
         elif step == "share":
             if os.fork() == 0:
                 time.sleep(600)
@@ -89,6 +91,7 @@ CASES_BY_OPTION = {
         "child_of_daemon": ("open lock fork close setsid orphan fork", "EIO"),
     },
     "--subreaper": {"adopted": ("subreaper fork open lock fork close orphan", "EIO")},
+    "--cgroup": {"moved": ("open lock fork close setsid orphan cgroup", "EIO")},
     "--ambiguous-mapping": {
         "mapping": ("open lock share map close open", "EIO"),
         "mapping_with_ofd_lock": ("open ofd_lock share map close open", "EIO"),
@@ -99,11 +102,13 @@ CASES_BY_OPTION = {
 }
 
 
-def run_case():
+def compare_outcomes(group_path):
     cases = next(filter(None, map(CASES_BY_OPTION.get, sys.argv)), EARLIER_CASES | CASES)
     lock_names = {name: name.removeprefix("sibling_with_own_") for name in cases}
     with start_cluster("--servers=1", "--sites=2", "--lease=3s", "-o", "busy_poll=0") as cluster:
         directory = cluster.work_directory
+        if group_path:
+            (directory / "cgroup").symlink_to(group_path)
         for name in set(lock_names.values()):
             write_file(cluster.get_path(1, name), b"x")
         for name, (steps, _) in cases.items():
@@ -127,6 +132,17 @@ def run_case():
             if outcome != ("ok" if IS_CONTROL else expected):
                 wrong_outcomes[name] = outcome
         return {}, wrong_outcomes
+
+
+def run_case():
+    if "--cgroup" not in sys.argv:
+        return compare_outcomes(None)
+    group_path = create_pids_cgroup()
+    try:
+        return compare_outcomes(group_path)
+    finally:
+        wait_until(lambda: not (group_path / "cgroup.procs").read_text(), 20)
+        group_path.rmdir()
 
 
 run_reproducer(run_case)
