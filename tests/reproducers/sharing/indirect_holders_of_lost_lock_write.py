@@ -6,7 +6,8 @@ Expected: EIO for each holder and descendant, and success for each unrelated pro
 (docs/processes.md#lost-locks). With --daemon, the orphans have their own sessions.
 With --subreaper, a process of the holder's session adopts the orphan. With --ambiguous-mapping, the
 process has a mapping and another handle of the file.
-With --cgroup, a daemon has moved to another cgroup. With --control, no lock is lost, and all succeed.
+With --cgroup, a daemon has moved to another cgroup.
+With --control, no lock is lost, and all succeed.
 """
 
 import ctypes
