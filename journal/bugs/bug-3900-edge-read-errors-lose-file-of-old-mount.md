@@ -27,7 +27,6 @@ The first version counted only the edge with the retired log. Another independen
 
 One field. If a majority of such a mount's edges stays damaged, its session needs `admin evict`, like that of a current mount.
 
-## A remainder that was only read
+## Remainder
 
-A running mount attaches to a replacement log before it has refilled it. If a majority of its edges retires its logs at once, and the mount dies
-between those two steps, the recovery does not wait for the retired logs.
+See [bug 3946](bug-3946-recovery-accepts-unfilled-edge-log.md).

@@ -20,7 +20,7 @@ The earlier log stays retired while the later one gives read errors.
 ## Failed attempt
 
 Waiting for every later log failed `StorageDirectoryTest.EdgeKeepsItsFirstRetiredLogWhenTheNextOneIsDamaged`: a log with a wrong checksum does not recover,
-and would keep the only copy of an epoch retired. So such a log is not awaited, and what only a majority of such logs held is lost as before.
+and would keep the only copy of an epoch retired. So such a log is not awaited, and what only a majority of such logs held is lost as before ([limit 3948](bug-3948-earlier-edge-log-hides-corrupt-one.md)).
 
 ## Tests
 

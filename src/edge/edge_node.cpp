@@ -148,7 +148,7 @@ class EdgeService final : public EdgeNode {
     if (store_.find_log(key) == nullptr) {
       RETURN_IF_ERROR(check_capacity(0));
     }
-    SessionLog& log = store_.attach_log(key, request.history_position());
+    SessionLog& log = store_.attach_log(key, request);
     store_.lift_fence(log, request.refuted_fence_id());
     peer.attached_log = &log;
     ++log.connection_count;
@@ -231,8 +231,9 @@ class EdgeService final : public EdgeNode {
       reply.mutable_edge_progress()->set_fence_id(log.is_fenced ? log.fence_id : 0);
       peer.connection->send_message(std::move(reply));
     };
-    // The session records the disk id, so a restart must not choose another one.
-    if (log.get_durable_sequence() == end_sequence && is_disk_id_stored_) {
+    // The session records the disk id, so a restart must not choose another one, or forget that
+    // this disk lacks epochs.
+    if (log.get_durable_sequence() == end_sequence && is_disk_id_stored_ && !log.is_refilling()) {
       send_progress();
     } else {
       store_.sync_changes(peer.lifetime.guard_callback(send_progress));
@@ -275,8 +276,8 @@ class EdgeService final : public EdgeNode {
       for (proto::EdgeEpoch& epoch : store_.read_epochs(*log, after_sequence)) {
         *reply.add_epochs() = std::move(epoch);
       }
-      // A client before 0.3.0 sends no position. A fence alone creates a log without a sequence.
-      reply.set_was_attached(log->history_position || log->get_end_sequence() != 0);
+      reply.set_was_attached(log->was_attached());
+      reply.set_is_refilling(log->is_refilling());
       if (log->history_position) {
         *reply.mutable_history_position() = *log->history_position;
       }

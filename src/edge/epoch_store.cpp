@@ -20,10 +20,10 @@ constexpr uint64_t kCompactionStepBytes = kMiB;
 // The log of a credential with this id stores its revocation.
 constexpr SessionId kRevocationSessionId = 0;
 
-// Returns whether forgetting `log` loses neither an epoch nor the fence of a running recovery.
+// Returns whether forgetting `log` loses no epoch and nothing that a recovery needs to know.
 bool is_unused(const SessionLog& log) {
   return log.epochs.empty() && log.connection_count == 0 &&
-         (log.is_discarded || log.is_retained || !log.is_fenced);
+         (log.is_discarded || log.is_retained || (!log.is_fenced && !log.is_refilling()));
 }
 
 }  // namespace
@@ -59,11 +59,14 @@ SessionLog& EpochStore::find_or_create_log(SessionLogKey key) {
   return entry->second;
 }
 
-SessionLog& EpochStore::attach_log(SessionLogKey key, const proto::HistoryPosition& position) {
+SessionLog& EpochStore::attach_log(SessionLogKey key, const proto::EdgeAttachRequest& request) {
   const auto [entry, is_new] = logs_.try_emplace(key, SessionLog{.key = key});
   SessionLog& log = entry->second;
   const bool had_position = log.history_position.has_value();
-  advance_history_position(log, position);
+  if (!log.was_attached()) {
+    log.initial_sealed_sequence = request.sealed_sequence();
+  }
+  advance_history_position(log, request.history_position());
   if (is_new || log.history_position.has_value() != had_position) {
     write_state(log);
   }
@@ -203,6 +206,9 @@ void EpochStore::replay_record(Position position, std::string_view bytes) {
   const SessionLogKey key{record.session_id(), record.credential_id(), record.cluster_id()};
   SessionLog& log = logs_[key];
   log.key = key;
+  if (!log.was_attached()) {
+    log.initial_sealed_sequence = record.initial_sealed_sequence();
+  }
   log.committed_sequence = std::max(log.committed_sequence, record.committed_sequence());
   log.is_fenced = record.is_fenced() || log.is_discarded;
   log.is_discarded |= record.is_discarded();
@@ -253,6 +259,7 @@ void EpochStore::write_record(SessionLog& log, proto::EdgeLogRecord record) {
   if (log.history_position) {
     *record.mutable_history_position() = *log.history_position;
   }
+  record.set_initial_sealed_sequence(log.is_refilling() ? log.initial_sealed_sequence : 0);
   record.set_disk_id(disk_id_);
   record.set_is_revoked(stores_revocation(log));
   std::string bytes = serialize_message(record);

@@ -36,13 +36,18 @@ struct SessionLog {
   [[nodiscard]] Sequence get_end_sequence() const;
   // The same for synced epochs.
   [[nodiscard]] Sequence get_durable_sequence() const;
+  // See EdgeRecoverReply for these two. A client before 0.3.0 sends no position. A fence alone
+  // creates a log without a sequence.
+  [[nodiscard]] bool was_attached() const { return history_position || get_end_sequence() != 0; }
+  [[nodiscard]] bool is_refilling() const { return get_end_sequence() < initial_sealed_sequence; }
 
   // Stored. Only EpochStore changes these.
   SessionLogKey key;
   Sequence committed_sequence = 0;
   bool is_fenced = false;
   bool is_discarded = false;
-  bool is_retained = false;  // See EdgeLogRecord.
+  bool is_retained = false;              // See EdgeLogRecord.
+  Sequence initial_sealed_sequence = 0;  // The same.
   std::optional<proto::HistoryPosition> history_position;
   std::map<Sequence, StoredEpoch> epochs;  // By first sequence.
   // The latest record without an epoch.
@@ -74,7 +79,7 @@ class EpochStore {
   [[nodiscard]] SessionLog* find_log(SessionLogKey key);
   [[nodiscard]] SessionLog& find_or_create_log(SessionLogKey key);
   // The same, and stores the first history position, which shows that the client was attached.
-  SessionLog& attach_log(SessionLogKey key, const proto::HistoryPosition& position);
+  SessionLog& attach_log(SessionLogKey key, const proto::EdgeAttachRequest& request);
 
   [[nodiscard]] uint64_t get_stored_bytes() const { return live_bytes_; }
   // Returns whether an epoch of this size fits.

@@ -19,6 +19,19 @@ class SessionEnd : public testing::Test {
 
   SimulatedHost& get_edge(uint32_t edge_index) { return cluster_.get_edge(0, edge_index); }
 
+  // Restarts the edges 0 and 1 with `disks`, or empty. Returns their previous disks.
+  std::vector<SimulatedHost::Disk> retire_logs(std::vector<SimulatedHost::Disk> disks) {
+    disks.resize(2);
+    for (const uint32_t edge_index : {0, 1}) {
+      SimulatedHost& edge = get_edge(edge_index);
+      edge.crash_host();
+      edge.replace_disk(std::exchange(disks[edge_index], edge.back_up_disk()));
+      edge.get_edge_options().has_retired_log = true;
+      edge.restart_host();
+    }
+    return disks;
+  }
+
   void resolve_edges_to_site(uint32_t site_index) {
     for (const uint32_t edge_index : {0, 1, 2}) {
       cluster_.get_network().set_resolved_address(
@@ -121,6 +134,62 @@ TEST_F(SessionEnd, ARecoveryWaitsWhileAMajorityOfItsEdgesHasOtherDisks) {
   get_edge(0).replace_disk(disks[0]);
   get_edge(0).restart_host();
   EXPECT_EQ(reader_.read_file("/d/saved"), content_);
+}
+
+TEST_F(SessionEnd, ARecoveryAwaitsRetiredLogsIfTheClientHasNotRefilledTheirReplacements) {
+  get_edge(2).crash_host();
+  save_file_on_edges();
+  cluster_.cut_site(0);
+  const std::vector<SimulatedHost::Disk> retired_disks = retire_logs({});
+  for (const uint32_t edge_index : {0, 1}) {
+    cluster_.get_network().set_link(writer_.get_address(), get_edge(edge_index).get_address(),
+                                    {.bytes_per_second = 10 * kKiB});
+  }
+  cluster_.run_for(3s);
+  ASSERT_GT(get_edge(0).get_edge_node().get_stored_bytes(), 0);
+  ASSERT_GT(get_edge(1).get_edge_node().get_stored_bytes(), 0);
+  writer_.crash_client();
+  for (const uint32_t edge_index : {0, 1, 2}) {
+    get_edge(edge_index).crash_host();
+    get_edge(edge_index).restart_host();
+  }
+  cluster_.heal_all_cuts();
+  cluster_.run_for(60s);
+  EXPECT_EQ(get_phase(), proto::SESSION_PHASE_RECOVERING);
+
+  get_edge(0).crash_host();
+  get_edge(0).replace_disk(retired_disks[0]);
+  get_edge(0).restart_host();
+  EXPECT_EQ(reader_.read_file("/d/saved"), content_);
+}
+
+TEST_F(SessionEnd, ARecoveryAcceptsRefilledLogsBesideRetiredOnes) {
+  get_edge(2).crash_host();
+  save_file_on_edges();
+  cluster_.cut_site(0);
+  retire_logs({});
+  cluster_.run_for(3s);
+  writer_.crash_client();
+  for (const uint32_t edge_index : {0, 1, 2}) {
+    get_edge(edge_index).crash_host();
+    get_edge(edge_index).restart_host();
+  }
+  cluster_.heal_all_cuts();
+  EXPECT_EQ(reader_.read_file("/d/saved"), content_);
+}
+
+// The later logs have wrong checksums, so the earlier ones move back.
+TEST_F(SessionEnd, ARecoveryDoesNotTakeEarlierLogsForCorruptLaterOnes) {
+  const std::vector<SimulatedHost::Disk> earlier_disks = retire_logs({});
+  cluster_.run_for(3s);
+  get_edge(2).crash_host();
+  save_file_on_edges();
+  writer_.crash_client();
+  retire_logs(earlier_disks);
+  get_edge(2).restart_host();
+  cluster_.run_for(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_phase(), proto::SESSION_PHASE_RECOVERING) << "bug 3948",
+                          "bug 3948");
 }
 
 TEST_F(SessionEnd, OtherEdgesReplaceLostOnesWhoseCredentialsAreRevoked) {

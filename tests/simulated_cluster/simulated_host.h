@@ -73,6 +73,10 @@ class SimulatedHost final : private server::ServerPlatform {
   [[nodiscard]] server::ShardNodeOptions& get_server_options() {
     return std::get<server::ShardNodeOptions>(node_options_);
   }
+  // The same for an edge.
+  [[nodiscard]] edge::EdgeNodeOptions& get_edge_options() {
+    return std::get<edge::EdgeNodeOptions>(node_options_);
+  }
 
   [[nodiscard]] uint64_t get_disk_replacement_count() const { return disk_replacement_count_; }
   [[nodiscard]] const std::string& get_address() const { return options_.address; }

@@ -36,8 +36,8 @@ bool EdgeQuorumCounter::add_answer(size_t edge_index, const EdgeAnswer& answer) 
   }
   ++expected_count_;
   has_retired_log_ |= answer.has_retired_log;
-  if (expected_ids_[edge_index] != 0 && expected_disk_ids_[edge_index] == 0 &&
-      !answer.was_attached) {
+  if (answer.is_refilling || (expected_ids_[edge_index] != 0 &&
+                              expected_disk_ids_[edge_index] == 0 && !answer.was_attached)) {
     ++unknown_disk_count_;
   }
   log_count_ += answer.was_attached || answer.is_complete ? 1 : 0;

@@ -30,13 +30,15 @@ struct EdgeAnswer {
         disk_id(reply.disk_id()),
         was_attached(reply.was_attached()),
         is_complete(reply.is_complete()),
-        has_retired_log(reply.has_retired_log()) {}
+        has_retired_log(reply.has_retired_log()),
+        is_refilling(reply.is_refilling()) {}
 
   uint64_t credential_id;
   uint64_t disk_id;
   bool was_attached;
   bool is_complete;
   bool has_retired_log;
+  bool is_refilling;
 };
 
 // Counts answers of edges. A saved epoch reached a majority, so all edges together have it, and so
@@ -46,7 +48,7 @@ struct EdgeAnswer {
 // once. An edge with an unexpected credential or disk id and without the client's log counts as a
 // lost disk, and those must be no majority. Any edge may replace one whose credential is revoked.
 // A client before 0.4.1 reports no disk ids, so each disk without its log counts as lost if an
-// edge has a retired log.
+// edge has a retired log. So does a disk whose log any client had not finished refilling.
 class EdgeQuorumCounter {
  public:
   EdgeQuorumCounter(const proto::SessionRecord& session, const RevocationSet& revocations);
