@@ -18,7 +18,7 @@ Beside such a store, the command derives the result from the reported status, wi
 
 ## Tests
 
-`tests/reproducers/operator/status_wait_never_ends_beside_old_repair.py --mixed` now also restarts the upgraded reference, so that the old server leads, and waits again.
+`tests/reproducers/operator/status_wait_never_ends_beside_old_repair.py --mixed` now also restarts the upgraded reference, so that the old server leads, and waits again. It fails without the fix.
 
 ## Cost
 

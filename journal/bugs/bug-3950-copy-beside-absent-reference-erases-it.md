@@ -19,7 +19,8 @@ A member that does not answer counts as a reference too, unless it has reported 
 
 ## Tests
 
-`RaftDamageWithWrongCopy.CopyBesideAnAbsentReferenceDoesNotOverwriteIt`
+`RaftDamageWithWrongCopy.CopyBesideAnAbsentReferenceDoesNotOverwriteIt` fails without the fix. In the tester's script the reference is now kept.
+The shard is then in the state of [limit 3893](bug-3893-outdated-reference-never-catches-up.md), and the files stay unreadable until an operator acts.
 
 ## Cost
 

@@ -19,7 +19,8 @@ Equal times without a fraction show no order, so the origin is unknown.
 
 ## Tests
 
-`StorageDirectoryTest.OriginOfABackupWithTimesInWholeSecondsIsUnknown`
+`StorageDirectoryTest.OriginOfABackupWithTimesInWholeSecondsIsUnknown` fails without the fix. In the tester's script the repaired store now stays and is reported,
+but the wrong copy still leads, and its 16 files stay unreadable until an operator acts. That is bug 3880.
 
 ## Cost
 
