@@ -10,8 +10,10 @@ import sys
 import zlib
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing, contextmanager, suppress
+from uuid import uuid4
 
 import pytest
+from conftest import run_cluster
 from harness import EPOCHFS, TIMEOUT_SECONDS, run_epochfs
 from metrics_support import scrape_node
 from posix_support import expect_errno
@@ -156,17 +158,31 @@ def test_sqlite_in_wal_mode_keeps_the_commits_of_two_mounts(directories):
     assert sorted(rows) == [(writer, index) for writer in range(2) for index in range(15)]
 
 
-def test_saving_or_moving_another_file_keeps_the_mapped_pages(shared_cluster, directories):
-    (directories[0] / "file").write_bytes(bytes(MIB))
-    (directories[0] / "target").mkdir()
+@pytest.fixture(scope="module")
+def uncontended_cluster(tmp_path_factory):
+    """Only mount 0 is used. After contention, a late recall can drop the pages of a new file."""
+    with run_cluster(tmp_path_factory.mktemp("uncontended_cluster"), rtt="10ms") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def directory(uncontended_cluster):
+    path = uncontended_cluster.mounts[0] / uuid4().hex
+    path.mkdir()
+    return path
+
+
+def test_saving_or_moving_another_file_keeps_the_mapped_pages(uncontended_cluster, directory):
+    (directory / "file").write_bytes(bytes(MIB))
+    (directory / "target").mkdir()
     # Only the daemon can drop locked pages; the kernel's reclaim cannot.
-    with map_file(directories[0] / "file", mmap.MAP_SHARED | MAP_LOCKED) as mapping:
+    with map_file(directory / "file", mmap.MAP_SHARED | MAP_LOCKED) as mapping:
         assert mapping[:] == bytes(MIB)
-        read_count = shared_cluster.get_status(0)["kernel"]["request_counts"]["read"]
-        (directories[0] / "other").write_bytes(b"data")
-        (directories[0] / "other").rename(directories[0] / "target/other")
+        read_count = uncontended_cluster.get_status(0)["kernel"]["request_counts"]["read"]
+        (directory / "other").write_bytes(b"data")
+        (directory / "other").rename(directory / "target/other")
         assert mapping[:] == bytes(MIB)
-        assert shared_cluster.get_status(0)["kernel"]["request_counts"]["read"] == read_count
+        assert uncontended_cluster.get_status(0)["kernel"]["request_counts"]["read"] == read_count
 
 
 def rename_into_directory(directory):
@@ -198,20 +214,20 @@ LOCAL_CALLS = {
 
 
 @pytest.mark.parametrize("call_name", LOCAL_CALLS)
-def test_local_write_back_keeps_the_mapped_pages(shared_cluster, directories, call_name):
+def test_local_write_back_keeps_the_mapped_pages(uncontended_cluster, directory, call_name):
     def count_requests(name):
-        return shared_cluster.get_status(0)["kernel"]["request_counts"].get(name, 0)
+        return uncontended_cluster.get_status(0)["kernel"]["request_counts"].get(name, 0)
 
-    path = directories[0] / "file"
+    path = directory / "file"
     path.write_bytes(bytes(MIB))
-    (directories[0] / "target").mkdir()
+    (directory / "target").mkdir()
     with map_file(path, mmap.MAP_SHARED | MAP_LOCKED) as mapping:
         assert mapping[:] == bytes(MIB)
         read_count, write_count = count_requests("read"), count_requests("write")
         mapping[:3] = b"new"
-        LOCAL_CALLS[call_name](directories[0])
+        LOCAL_CALLS[call_name](directory)
         assert count_requests("write") == write_count + 1
-        os.listdir(directories[0])
+        os.listdir(directory)
         assert path.stat().st_size == MIB
         assert path.read_bytes() == mapping[:] == b"new".ljust(MIB, b"\0")
         assert count_requests("read") == read_count
