@@ -10,7 +10,7 @@ Found by a developer (a model), in 1 of 4 runs of the stage `cluster` at a load 
 
 ## Cause
 
-The test shared its cluster with tests in which two mounts contend. After those, its steps dropped the pages in 6 of 1,098 runs, and without them in none of 2,650.
+The test shared its cluster with tests in which two mounts contend. After those, its steps dropped the pages in 9 of 1,650 runs, and without them in none of 2,650.
 In the one failure with full counters, a recall of the mapped file (`fuse.reserved_pages_recalled`) had started before the save and the rename, and ended after the first count.
 A recall must drop those pages. The other mount sent no lease request meanwhile, and which request caused the recall was not traced.
 
