@@ -16,7 +16,8 @@ If that FORGET followed the file's replacement, a `getxattr` that had found the 
 After such a FORGET for a directory, each call that raced with its next local move restarted too.
 
 A FORGET is late if its worker is preempted. That needs the workers per CPU, which serve a loaded machine but not an overloaded one. So more than 200 runs on an overloaded machine showed nothing.
-With a preloaded library that reported a low load and delayed the reads of FORGET and GETXATTR, the script failed in the same way. The original failure left no trace, so its cause is inferred from that.
+With a preloaded library that reported a low load and delayed the reads of FORGET and GETXATTR, the script failed in the same way in 20 of 70 runs, and in none of 200 with the fix.
+The original failure left no trace, so its cause is inferred from that.
 
 ## Fix
 
