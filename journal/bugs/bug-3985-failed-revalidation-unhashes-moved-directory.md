@@ -19,6 +19,8 @@ The kernel model shows that order; it was not traced on a real mount.
 The daemon tracks each LOOKUP that may revalidate a directory. If it has failed and the dentry has moved by the time that its thread has applied the reply, the daemon looks up the directory again.
 The update of a move waits for those steps, within the timeouts of its walk.
 
+A reviewer (a model) found two faults in the first version. It ignored replies with an error. And if the new path passed the old name, each repeated walk started another one.
+
 ## What remains
 
 By the code, a thread can be preempted between finding the dentry and sending its LOOKUP, for the whole update. After a move, `getcwd` then gives `ENOENT` until the repeated lookup.
@@ -26,8 +28,9 @@ After an exchange, the daemon no longer knows that dentry's name, and the error 
 
 ## Tests
 
-`WatchingMounts.AFailedRevalidationLeavesAMovedDentryHashed` and `AFailedRevalidationLeavesAnExchangedDentryHashed` fail without the fix.
+`WatchingMounts.AFailedRevalidationLeavesAMovedDentryHashed` and `AFailedRevalidationLeavesAnExchangedDentryHashed` fail without the fix. `AMoveBeneathTheFormerNameWaitsForNoTimeout` did not end with the first version.
 With it, the tester's script passed 360 exchanges, and that of bug 3860 passed 24 runs under the same load.
+The same tester saw an exchange beside a `rename` beneath it leave a directory unhashed in 12 of 210 rounds, and in none on 0.4.0. With the fix, none of 279 rounds did.
 
 ## Cost
 

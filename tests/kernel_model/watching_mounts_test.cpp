@@ -6,11 +6,13 @@
 #include <gtest/gtest-spi.h>
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
 
 #include "client/client_fixture.h"
+#include "kernel_model/linux/attributes.h"
 #include "kernel_model/linux/dentry_cache.h"
 #include "kernel_model/linux/file_calls.h"
 #include "kernel_model/linux/page_cache.h"
@@ -180,6 +182,57 @@ TEST_F(WatchingMounts, AFailedRevalidationLeavesAMovedDentryHashed) {
 TEST_F(WatchingMounts, AFailedRevalidationLeavesAnExchangedDentryHashed) {
   ASSERT_OK(remote_.create_directory("/d/new/build"));
   check_move_beside_revalidation(RENAME_EXCHANGE);
+}
+
+// Each round starts the local rename later. In some, its reply precedes the end of the update.
+TEST_F(WatchingMounts, APathWalkAfterRacingRenamesFindsTheNewParent) {
+  int race_count = 0;
+  for (Duration delay = 0ms; delay < 400ms; delay += 10ms) {
+    const std::string root = fmt::format("d/{}", delay.count());
+    for (const char* path : {"", "/a", "/a/a", "/b"}) {
+      ASSERT_OK(remote_.create_directory('/' + root + path));
+    }
+    const Dentry& directory = open_directory(first_, root + "/b");
+    run_thread(first_, [&] { ASSERT_OK(stat_path(first_, root + "/a/a")); });
+    std::optional<bool> is_exchanged;
+    second_.scheduler.start_thread("mv", [&] {
+      is_exchanged = rename_entry(second_, root + "/b", root + "/a/a", RENAME_EXCHANGE).has_value();
+    });
+    cluster_.run_for(delay);
+    run_thread(first_, [&] {
+      const bool is_renamed = rename_entry(first_, root + "/a", root + "/b", 0).has_value();
+      while (!is_exchanged.has_value()) {
+        first_.scheduler.sleep_for(100us);
+      }
+      if (is_renamed && is_exchanged == true) {
+        ++race_count;
+        Thread& thread = first_.scheduler.get_current_thread();
+        thread.system_call = fmt::format("{} 1 0 0 0 0 0", SYS_newfstatat);
+        thread.is_in_path_walk = true;
+        ASSERT_OK(check_permission(*directory.inode, X_OK));  // Precedes the use of "..".
+        EXPECT_EQ(get_kernel_path(directory), '/' + root + "/b/a");
+      }
+    });
+  }
+  EXPECT_GT(race_count, 0);
+}
+
+// Each round removes the source later. The target is not empty, so no rename succeeds.
+TEST_F(WatchingMounts, ARenameThatLosesItsSourceLeavesItsTargetHashed) {
+  const Dentry& directory = open_directory(first_, "e/old");
+  for (Duration delay = 0ms; delay < 30ms; delay += 1ms) {
+    ASSERT_OK(remote_.create_directory("/d/new/job"));
+    run_thread(first_, [&] { ASSERT_OK(stat_path(first_, "d/new/job")); });
+    bool has_returned = false;
+    first_.scheduler.start_thread("mv", [&] {
+      first_.scheduler.sleep_for(delay);
+      EXPECT_FALSE(rename_entry(first_, "d/new/job", "e/old", 0));
+      EXPECT_EQ(find_dentry({directory.parent, "old"}).get(), &directory) << delay.count();
+      has_returned = true;
+    });
+    ASSERT_OK(remote_.rename_path("/d/new/job", fmt::format("/d/old/{}", delay.count())));
+    run_until([&] { return has_returned; });
+  }
 }
 
 // The local rename makes the names of "d/old" uncached, so each walk revalidates the old name.

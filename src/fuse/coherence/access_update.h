@@ -46,6 +46,7 @@ struct AccessUpdate : Request {
   bool was_walk_refused = false;             // Until the next walk.
   bool has_no_path = false;                  // The credential may not read it.
   uint64_t walk_end_sequence = 0;            // The last sequence at the end of its last walk.
+  bool changes_parent = false;               // Until a walk has moved the dentry there.
   bool is_path_current = false;
   bool has_ended = false;
   int64_t blocked_poll_count = 0;  // Consecutive polls of its walk while no request was held.

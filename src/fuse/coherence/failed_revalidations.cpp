@@ -2,7 +2,7 @@
 //
 // After a failed revalidation the kernel unhashes the dentry, even if another lookup has moved it
 // meanwhile, and getcwd then gives ENOENT. So the daemon looks up the directory again once the
-// thread has applied that reply.
+// thread has applied that reply. A RENAME that fails with ENOENT has the same effect.
 
 #include <algorithm>
 #include <string>
@@ -32,13 +32,20 @@ void NameCoherence::track_revalidation(Request& request, InodeId parent_id, std:
   }
 }
 
+// The record has no name, so the directory counts as moved.
+void NameCoherence::track_failed_rename(Request& request, InodeId directory_id) {
+  tracked_revalidations_[{request.arrival_sequence, directory_id}].request =
+      request.shared_from_this();
+}
+
 void NameCoherence::finish_revalidation(const Request& request, std::errc code) {
   auto entry = tracked_revalidations_.lower_bound({request.arrival_sequence, 0});
   while (entry != tracked_revalidations_.end() && entry->first.first == request.arrival_sequence) {
     auto& [key, revalidation] = *entry;
     // The kernel keeps the dentry after EINTR and ENOMEM. The daemon's walks would repeat an error.
     const bool keeps_dentry =
-        code == std::errc{}
+        revalidation.name.empty() ? code != std::errc::no_such_file_or_directory
+        : code == std::errc{}
             ? inodes_.get_dentry_child(revalidation.parent_id, revalidation.name) == key.second
             : code == std::errc::interrupted || code == std::errc::not_enough_memory ||
                   kernel_.is_own_thread(request.thread_id);

@@ -115,6 +115,8 @@ class NameCoherence : CoherenceContext {
   void forget_substitution(InodeId inode_id) { substituted_ids_.erase(inode_id); }
 
   // failed_revalidations.cpp
+  // Reports that ENOENT for this RENAME would unhash a directory that still has its name.
+  void track_failed_rename(Request& request, InodeId directory_id);
   // Reports the answer to any request. `code` is zero for a success.
   void finish_revalidation(const Request& request, std::errc code);
   // Whether a revalidation of its old name can leave the dentry unhashed that `update` has moved.

@@ -78,6 +78,7 @@ class WatchUpdater : CoherenceContext {
   // watched_paths.cpp
   [[nodiscard]] bool has_unanswered_move(InodeId directory_id) const;
   Result<void> update_path(AccessUpdate& update, client::Operation& operation);
+  void finish_parent_change(AccessUpdate& update);
   Result<void> displace_directory(AccessUpdate& update, client::Operation& operation,
                                   const std::string& path);
   [[nodiscard]] Task start_walk(AccessUpdate& update);
@@ -117,6 +118,7 @@ class WatchUpdater : CoherenceContext {
   RevokeCallback revoke_directory_;
   absl::flat_hash_map<std::string, InodeId> temporary_names_;
   absl::btree_multiset<InodeId> updating_ids_;
+  absl::btree_multiset<InodeId> reparented_ids_;  // Of the updates with `changes_parent`.
   absl::btree_set<InodeId> special_file_ids_;
   std::vector<RequestPointer> update_waiters_;
   std::vector<RequestPointer> walk_waiters_;

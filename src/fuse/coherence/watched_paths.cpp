@@ -24,14 +24,16 @@ bool has_parent_component(const std::string& path) {
 
 }  // namespace
 
-// The attributes of such a directory get no timeout.
+// The attributes of such a directory get no timeout. A reply to an update's walk records the new
+// parent before the kernel moves the dentry, and even if it cannot.
 bool WatchUpdater::is_misplaced(const client::InodeView& view) {
   const InodeId directory_id = view.inode_id;
   return view.access->type() == proto::FILE_TYPE_DIRECTORY && !view.access->parent_ids().empty() &&
          directory_id != root_id_ &&
-         (names_.is_moving(directory_id) ||
+         (names_.is_moving(directory_id) || reparented_ids_.contains(directory_id) ||
           (inodes_.has_other_parent(directory_id, view.access->parent_ids(0)) &&
-           inodes_.list_parent_ids(directory_id).front() != view.access->parent_ids(0)));
+           (is_updating(directory_id) ||
+            inodes_.list_parent_ids(directory_id).front() != view.access->parent_ids(0))));
 }
 
 bool WatchUpdater::has_unanswered_move(InodeId directory_id) const {
@@ -105,10 +107,19 @@ Result<void> WatchUpdater::update_path(AccessUpdate& update, client::Operation& 
         kernel_.expire_names(names.key(), std::move(names.mapped()), start_walk(update));
         return tl::unexpected(Error{kPostponed});
       }
+      ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(update.inode_id));
+      if (inodes_.has_other_parent(update.inode_id, access->parent_ids(0)) &&
+          !std::exchange(update.changes_parent, true)) {
+        reparented_ids_.insert(update.inode_id);
+        replies_.invalidate_attributes(update.inode_id);
+      }
       RETURN_IF_ERROR(displace_directory(update, operation, *path));
       PROBE("fuse.watched_directory_looked_up");
       update.last_path = *path;
       return walk_path(update, *std::move(path), [this, &update] {
+        if (update.is_path_current) {
+          finish_parent_change(update);
+        }
         record_temporary_names(update);
         prepare_repeated_walk(update);
       });
@@ -130,6 +141,13 @@ Result<void> WatchUpdater::update_path(AccessUpdate& update, client::Operation& 
     update.walk_start_time.reset();
   }
   return unhash_misnamed_dentries(update, operation);
+}
+
+void WatchUpdater::finish_parent_change(AccessUpdate& update) {
+  if (std::exchange(update.changes_parent, false)) {
+    reparented_ids_.erase(reparented_ids_.find(update.inode_id));
+    requests_.resume_requests(update_waiters_);
+  }
 }
 
 // After an exchange, `path` leads through another directory's dentry. Its failed revalidation would

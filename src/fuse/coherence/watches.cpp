@@ -119,6 +119,7 @@ void WatchUpdater::run_access_update(const std::shared_ptr<AccessUpdate>& update
           temporary_names_.erase(name);
         }
       }
+      finish_parent_change(*update);
       if (!std::exchange(update->has_ended, true)) {
         updating_ids_.erase(updating_ids_.find(update->inode_id));
         requests_.resume_requests(update_waiters_);

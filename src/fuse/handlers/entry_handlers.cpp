@@ -213,6 +213,33 @@ void handle_removal(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   adapter.get_runner().run_request(removal_request);
 }
 
+// After ENOENT the kernel would unhash the source and the target, even if one of them still has its
+// name. The restart fails earlier, in a lookup or in check_removed_directory.
+Result<void> keep_renamed_dentries(FuseRequest& request, client::Operation& operation,
+                                   const EntryName& source, const EntryName& target) {
+  Coherence& coherence = get_adapter(request.handle).get_coherence();
+  bool must_restart = false;
+  if (source.parent_id != target.parent_id) {
+    const Result<const proto::Access*> parent = operation.get_access(target.parent_id);
+    must_restart = parent && (*parent)->parent_ids().empty();
+  }
+  for (const EntryName* entry : {&source, &target}) {
+    const InodeId child_id = coherence.get_inodes().get_dentry_child(entry->parent_id, entry->name);
+    if (!coherence.get_inodes().has_alias(child_id, entry->parent_id, entry->name)) {
+      continue;
+    }
+    const Result<client::InodeView> child = operation.look_up_entry(entry->parent_id, entry->name);
+    if (!child && child.error().code == client::kWouldBlock) {
+      return tl::unexpected(child.error());
+    }
+    if (child && child->inode_id == child_id) {
+      must_restart = true;
+      coherence.get_names().track_failed_rename(request, child_id);
+    }
+  }
+  return must_restart ? coherence.get_names().restart_call_once(request) : Result<void>();
+}
+
 Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
                           const EntryName& source, const EntryName& target,
                           client::RenameMode mode) {
@@ -239,14 +266,8 @@ Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
     coherence.get_watches().record_local_move(request);
   }
   if (!result) {
-    // After ENOENT the kernel would unhash the source. The restart fails earlier; see
-    // check_removed_directory.
-    if (result.error().code == std::errc::no_such_file_or_directory && !request.is_replayed &&
-        source.parent_id != target.parent_id) {
-      if (const Result<const proto::Access*> parent = operation.get_access(target.parent_id);
-          parent && (*parent)->parent_ids().empty()) {
-        RETURN_IF_ERROR(coherence.get_names().restart_call_once(request));
-      }
+    if (result.error().code == std::errc::no_such_file_or_directory && !request.is_replayed) {
+      RETURN_IF_ERROR(keep_renamed_dentries(request, operation, source, target));
     }
     return result;
   }

@@ -98,7 +98,8 @@ Result<void> send_rename(const DentryPointer& source, const DentryPointer& targe
         operations.rename(request, from_id, from_name.c_str(), to_id, to_name.c_str(), flags);
       });
   if (!reply) {
-    if (reply.error().code == std::errc::interrupted) {
+    if (reply.error().code == std::errc::interrupted ||
+        reply.error().code == std::errc::no_such_file_or_directory) {
       drop_dentry(machine, source);
       if (target->inode) {
         drop_dentry(machine, target);
