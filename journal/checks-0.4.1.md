@@ -187,7 +187,7 @@ No tester has tried the fixes of bugs 3447, 3822, 3823, 3860, 3861 and 3902.
 | The same: storage and tools | All 32 passed in one run. In a later one, that of bug 3061 could not set up its case under load, and passed alone. |
 | 26 variants of the cluster file | 12 gave the expected map, and 14 were rejected with their cause. |
 
-## After the last change, at 0a32b53d
+## Checks at 0a32b53d
 
 A developer (a model) ran each of these once, at the same time.
 
@@ -207,6 +207,38 @@ Six runs failed. Two showed bug 3903, and one of those also an `EINTR` like that
 and gave `EIO` for longer than the checker allowed; why its discard was noticed only after 6 s is unknown. Three were errors of the harness.
 A lead: a mount that has just been revoked sometimes gives `EIO` before `EACCES`.
 It is no bug. In seven revocations under load, `EIO` came only on mounts that had discarded an epoch, from loops that use descriptors. That is the report of the discard.
+
+## Three testers at c0d5776e
+
+| Part | Finds | What held | Not tried |
+|---|---|---|---|
+| A record against the promises | Bugs 3911 to 3913 and 3986. 0.4.0 has all four. | 292,743 calls, 56,703 saves and 584 faults, including full, empty, old and damaged disks. No save was lost, and each `fsck` was clean. Three of the nine runs had false alarms, and were not repeated with the corrected checker. | Scale, time bounds, upgrades and old kernels |
+| Clients, and the fixes of 3447, 3608, 3609, 3649, 3821 to 3823, 3840, 3860 and 3861 | Bugs 3930, 3932, 3965 to 3967, 3985 and 3987 | vim, git, rsync, tar, ccache, four linkers and SQLite on three mounts, beside about 130 faults | Linux 6.1 and restricted credentials |
+| The operator's tools, and the fixes of 3888, 3891 and 3902 | Bugs 3950 to 3952 | 32 exports, 16 rounds of overlapping membership changes, 7 rollbacks and 2 restores | 0.4.0 was not compared. |
+
+The record covers the promises B8 to B12, D1, D6, D8, D10 to D12, O1 to O5, O7, O8, O13, A1 to A4, A15, S1, S2, S7, F8, F13, F18, L1, L3, L5, L7 to L9, R1, R2, R13, R14, M1, M7, M12, X6 and C8.
+
+### Leads without a script
+
+- `getxattr` gave `ESTALE` beside another mount's repeated replacements in 17 of 596 mixed calls, and in none of 638 on 0.4.0. It is probably limit 72.
+- One competing `rename` gave `ESTALE` in 6 of 118 rounds, also on 0.4.0, although limit 72 takes two races.
+- A listing beneath a directory with mode 0701 once gave a false `EACCES`.
+- At load averages of 200 to 450, a recall behind a stalled append sometimes took over 12 s instead of 4 s.
+- By the code, a drain can erase the last reference beside a store that 0.4.0 has repaired, and `credential revoke` against the test of a backup records the revocation in the original's authority.
+
+## Repeated tests at c0d5776e
+
+All ran at load averages of 150 to 370. Above 80, the daemon's workers for each CPU are off, which hides some orders of requests.
+
+| Tests | Failures |
+|---|---|
+| The stage `reproducers`, once | Bugs 3949 and 3985, and races in the scripts of 586 and 3860. The scripts of 271, 834, 3504 and 3505 exceeded their time limits, and are unchanged. |
+| The stage `cluster`, four times | Bugs 3975 to 3977 |
+| 4,672 runs of the threaded unit tests, and 2,023 of suspect cluster tests | None. The test of limit 537 saw one old time in 2 of 24 runs; two in one run would fail it. |
+| About 1,690 runs of the scripts of writes, 310 of those of paths, and 273 of those of servers | Bugs 3931 and 3949 |
+
+Six seeds of the kernel model outside those of `test.sh` failed on various builds. By their traces, three show limit 72, one limit 24, and one bug 3990.
+Seed 2000008800441 shows limit 386, where the model returns the error instead of a short count.
 
 ## Storage and tools, at 99e0b8ff
 
@@ -257,6 +289,7 @@ bug 3453 and by a remainder of the checker's bug 3361. Seed 3442517, from an ear
 | 9ce71d4f | Passed: 6,828 tests and 70 expected failures, in 2,346 s beside other builds. |
 | 8e6d60a2 | Cancelled during `tidy`, for the fix of bug 3902. |
 | 0a32b53d | Passed: 6,916 tests and 73 expected failures, in 1,735 s with nearly finished builds. |
+| c0d5776e | 1 failure, in 2,188 s from a cold start: the script of bug 3334 gave one `ESTALE` (probably bug 3910). |
 
 The branch `release-0.4.0` (8d7ccda3) is not in this history, so its bugs 2400 and 2401 could not be compared with this code.
 
