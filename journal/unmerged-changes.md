@@ -33,4 +33,4 @@ The same command restores `tester-racing-recorders`, which checks locks, access 
 
 `tester-persistent-trees`, `tester-client-races` and `tester-marked-copies` have the later testers' checker and scripts.
 
-`attempt-521`, `attempt-887`, `attempt-1090`, `attempt-3220`, `attempt-3222`, `attempt-3463`, `attempt-3468`, `attempt-3912` and `attempt-3962` are the failed attempts at those bugs. So is `attempt-521`. `attempt-3406` passed its script, but has had no review and no tester.
+`attempt-521`, `attempt-887`, `attempt-1090`, `attempt-3220`, `attempt-3222`, `attempt-3463`, `attempt-3468`, `attempt-3912` and `attempt-3962` are the failed attempts at those bugs. `attempt-3406` passed its script, but has had no review and no tester.
