@@ -212,7 +212,7 @@ It is no bug. In seven revocations under load, `EIO` came only on mounts that ha
 
 | Part | Finds | What held | Not tried |
 |---|---|---|---|
-| A record against the promises | Bugs 3911 to 3913 and 3986. 0.4.0 has all four. | 292,743 calls, 56,703 saves and 584 faults, including full, empty, old and damaged disks. No save was lost, and each `fsck` was clean. Three of the nine runs had false alarms, and were not repeated with the corrected checker. | Scale, time bounds, upgrades and old kernels |
+| A record against the promises | Bugs 3911 to 3913 and 3986, which 0.4.0 has too, and bug 3988 | 292,743 calls, 56,703 saves and 584 faults, including full, empty, old and damaged disks. No save was lost, and each `fsck` was clean. Three of the nine runs had false alarms, and were not repeated with the corrected checker. | Scale, time bounds, upgrades and old kernels |
 | Clients, and the fixes of 3447, 3608, 3609, 3649, 3821 to 3823, 3840, 3860 and 3861 | Bugs 3930, 3932, 3965 to 3967, 3985 and 3987 | vim, git, rsync, tar, ccache, four linkers and SQLite on three mounts, beside about 130 faults | Linux 6.1 and restricted credentials |
 | The operator's tools, and the fixes of 3888, 3891 and 3902 | Bugs 3950 to 3952 | 32 exports, 16 rounds of overlapping membership changes, 7 rollbacks and 2 restores | 0.4.0 was not compared. |
 
@@ -220,7 +220,6 @@ The record covers the promises B8 to B12, D1, D6, D8, D10 to D12, O1 to O5, O7, 
 
 ### Leads without a script
 
-- `getxattr` gave `ESTALE` beside another mount's repeated replacements in 17 of 596 mixed calls, and in none of 638 on 0.4.0. It is probably limit 72.
 - One competing `rename` gave `ESTALE` in 6 of 118 rounds, also on 0.4.0, although limit 72 takes two races.
 - A listing beneath a directory with mode 0701 once gave a false `EACCES`.
 - At load averages of 200 to 450, a recall behind a stalled append sometimes took over 12 s instead of 4 s.
@@ -290,6 +289,7 @@ bug 3453 and by a remainder of the checker's bug 3361. Seed 3442517, from an ear
 | 8e6d60a2 | Cancelled during `tidy`, for the fix of bug 3902. |
 | 0a32b53d | Passed: 6,916 tests and 73 expected failures, in 1,735 s with nearly finished builds. |
 | c0d5776e | 1 failure, in 2,188 s from a cold start: the script of bug 3334 gave one `ESTALE` (probably bug 3910). |
+| 0fa0c1b2 | Passed: 6,976 tests and 75 expected failures, in 1,614 s with partly finished builds. |
 
 The branch `release-0.4.0` (8d7ccda3) is not in this history, so its bugs 2400 and 2401 could not be compared with this code.
 

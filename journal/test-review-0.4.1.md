@@ -440,3 +440,15 @@ It ran nothing, so each verdict comes from the code. No test was removed, and no
 | 319d4b59 | The fixture `ClosedAncestor` | Root's threads have the number of `fchmodat`. | Added after 37811307. No assertion changes. The new expected failure covers only the first of the two cases of bug 3810. |
 | 319d4b59, cd7b8840 | `local_rename_after_chmod_breaks_getcwd.py`, `rootless_overlay_gives_eacces_after_chmod.py` | Each has one more variant. | The old variants have the same assertions. |
 | 3007b80c | `blocked_write_into_hole_delays_enospc.py` | `open` became `fixed`. | Stricter. The script is unchanged. |
+
+## Review of the tests after c0d5776e
+
+A reviewer (a model), which wrote none of the changes, read each change to an existing test. It ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `getcwd_returns_old_path_after_racing_renames.py` | Its `chdir` precedes the race. After renames that block each other, it waits up to 3 s for the new path. | The setup was wrong. The wait is weaker, and limit 504 now covers more. Accepted because the former check remains as an expected failure, `--immediate`. |
+| `stat_during_remote_exchange_gives_eintr.py` | No call overlaps two exchanges. | The test was wrong (limit 72), and is as strict. |
+| `test_mappings.py`, bug 3977 | Two tests have their own cluster. | The same assertions. The recall was not traced, and they no longer cover mutations that wait for their commit. |
+| The fixtures of bugs 3975 and 3976 | Waits in the setup | The setup was wrong. As strict. |
+| The scripts of bugs 3545, 3609, 3647, 3840, 3841 and 3883, `closed_ancestor_test.cpp`, and the model's `rename` | Further cases | Equal or stricter |
