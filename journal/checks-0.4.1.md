@@ -225,6 +225,22 @@ The record covers the promises B8 to B12, D1, D6, D8, D10 to D12, O1 to O5, O7, 
 - At load averages of 200 to 450, a recall behind a stalled append sometimes took over 12 s instead of 4 s.
 - By the code, a drain can erase the last reference beside a store that 0.4.0 has repaired, and `credential revoke` against the test of a backup records the revocation in the original's authority.
 
+## Testers of the fixes at e054ae7d
+
+| Changes | Finds | What passed | Not tried |
+|---|---|---|---|
+| Paths: 3910, 3911 and 3985 to 3987 | The regression 3991, and bug 3997 | 554 rounds of moves beside walks, 416 lost renames and 126 exchanges out of reach | A late FORGET, old kernels and faults |
+| Writes, unmounts and locks | Bugs 3995 and 3996 | 35,800 rounds of racing writes, 244 unmounts and 96 punches | The fixes of 3963, 3964 and 3967 only ran their own scripts. |
+| Servers, edges and `restore` | The regression 3992, and bugs 3993 and 3994 | Rolling upgrades from 0.3.0 and 0.4.0 under load, and 4,161 saves beside random faults | Bug 3949 beside 0.3.0 |
+
+The stage `reproducers` passed once more beside them. No tester or reviewer has seen the fixes of bugs 3991 to 3994.
+
+### Leads without a script
+
+- An `umount` just after a kill of the unmount hook usually gives `EBUSY` first, although the manual says that it waits.
+- About 1% of the rounds of racing truncations stall for over 1 s, also on 0.4.0.
+- By the code, an edge never removes `damaged/` after a wrong checksum, so old damage can make a much later recovery wait.
+
 ## Repeated tests at c0d5776e
 
 All ran at load averages of 150 to 370. Above 80, the daemon's workers for each CPU are off, which hides some orders of requests.

@@ -31,6 +31,6 @@ The same command restores `tester-racing-recorders`, which checks locks, access 
 `tester-racing-errors` has the latest recorders, which also judge errors; `tests/record_checker/run_all.py` runs them. `tester-path-fuzzers`, `tester-client-fixes` and
 `tester-operator-procedures` have the other testers' random tests and procedures.
 
-`tester-persistent-trees`, `tester-client-races` and `tester-marked-copies` have the later testers' checker and scripts.
+`tester-persistent-trees`, `tester-client-races`, `tester-marked-copies`, `tester-moved-directories`, `tester-write-races` and `tester-edge-refills` have the later testers' checker and scripts.
 
 `attempt-521`, `attempt-887`, `attempt-1090`, `attempt-3220`, `attempt-3222`, `attempt-3463`, `attempt-3468`, `attempt-3912` and `attempt-3962` are the failed attempts at those bugs. `attempt-3406` passed its script, but has had no review and no tester.

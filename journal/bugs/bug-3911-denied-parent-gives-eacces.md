@@ -17,7 +17,7 @@ The kernel had found the old directory. The servers denied its lease, and lookup
 If the servers deny a parent whose path was recalled recently, the call restarts once. So does the permission check of that parent in a change of entries.
 
 The kernel restarts no call for two kinds of LOOKUP. A revalidation is refused, so that a new LOOKUP follows. That of a new name gets `ENOENT` without a timeout, and the next request restarts the call or is denied.
-The kernel never restarts `bind`, which still gets `EACCES` in this race.
+The kernel never restarts `bind`, which still gets `EACCES` in this race. So does the revalidation of a directory, since [bug 3991](bug-3991-refused-revalidation-unhashes-working-directory.md).
 
 ## Tests
 

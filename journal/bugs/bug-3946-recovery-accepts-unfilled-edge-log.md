@@ -15,8 +15,8 @@ An attachment alone made an edge count as one that has the session's log.
 
 ## Fix
 
-An edge stores the mount's sealed sequence of the first attachment, and syncs it before it replies. While the log ends before that sequence, the edge does not forget it, and sets `EdgeRecoverReply.is_refilling`.
-Such an edge counts as a lost disk if any edge has a retired log. Mounts of earlier releases send that sequence too.
+An edge stores the mount's sealed sequence of the first attachment, and syncs it before it replies. While the log ends before that sequence, the edge does not forget it, and reports it.
+Such an edge counts as a lost disk if any edge has a retired log, unless another log reaches that sequence ([bug 3992](bug-3992-refilling-edges-block-recovery.md)). Mounts of earlier releases send that sequence too.
 
 ## Tests
 
@@ -24,5 +24,5 @@ Such an edge counts as a lost disk if any edge has a retired log. Mounts of earl
 
 ## Cost
 
-One stored and one transmitted field. If a mount dies while it fills a majority of its edges for the first time, and one of them has a directory `damaged/`, its session needs `admin evict` or
+One stored and one transmitted field. If a mount dies while it fills a majority of its edges for the first time, one of them has a directory `damaged/`, and no edge has its last sealed epoch, its session needs `admin evict` or
 a restart of that edge without the directory.

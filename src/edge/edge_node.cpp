@@ -277,7 +277,10 @@ class EdgeService final : public EdgeNode {
         *reply.add_epochs() = std::move(epoch);
       }
       reply.set_was_attached(log->was_attached());
-      reply.set_is_refilling(log->is_refilling());
+      if (log->is_refilling() && log->initial_sealed_sequence > after_sequence) {
+        reply.set_initial_sealed_sequence(log->initial_sealed_sequence);
+      }
+      reply.set_end_sequence(log->get_end_sequence());
       if (log->history_position) {
         *reply.mutable_history_position() = *log->history_position;
       }

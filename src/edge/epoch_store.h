@@ -36,7 +36,7 @@ struct SessionLog {
   [[nodiscard]] Sequence get_end_sequence() const;
   // The same for synced epochs.
   [[nodiscard]] Sequence get_durable_sequence() const;
-  // See EdgeRecoverReply for these two. A client before 0.3.0 sends no position. A fence alone
+  // See EdgeRecoverReply. A client before 0.3.0 sends no position. A fence alone
   // creates a log without a sequence.
   [[nodiscard]] bool was_attached() const { return history_position || get_end_sequence() != 0; }
   [[nodiscard]] bool is_refilling() const { return get_end_sequence() < initial_sealed_sequence; }

@@ -30,14 +30,14 @@ bool may_have_better_store(const FollowerProgress& follower,
 }
 
 // Without a reference in the shard, the mark on a copy of a repaired one would never end. A
-// store whose health is still unknown may be one, and an absent member may return with one.
+// store whose origin is still unreported may be one, and an absent member may return with one.
 bool is_copy_suspect(const Leadership& leadership, const storage::DamageRegistry& damage) {
   return damage.get_origin() == proto::STORE_ORIGIN_SUSPECT_COPY ||
          (damage.get_origin() == proto::STORE_ORIGIN_OLD_REPAIR &&
           std::ranges::any_of(leadership.get_followers(), [](const auto& element) {
             const FollowerProgress& follower = element.second;
             return (follower.has_own_store() || !follower.has_answered()) &&
-                   (!follower.get_store_health() ||
+                   (!follower.get_store_health() || !follower.get_store_health()->has_origin() ||
                     follower.get_store_origin() == proto::STORE_ORIGIN_LOG);
           }));
 }

@@ -17,6 +17,16 @@ class SessionEnd : public testing::Test {
     ASSERT_LT(writer_.get_status().committed_sequence, writer_.get_status().saved_sequence);
   }
 
+  // The network would deliver the writer's commits at the end of the partition.
+  void save_file_during_partition() {
+    cluster_.get_network().set_message_filter(
+        [](const auto&, const auto&, const proto::Message& message) {
+          return !message.has_commit_request();
+        });
+    cluster_.cut_site(0);
+    save_file_on_edges();
+  }
+
   SimulatedHost& get_edge(uint32_t edge_index) { return cluster_.get_edge(0, edge_index); }
 
   // Restarts the edges 0 and 1 with `disks`, or empty. Returns their previous disks.
@@ -30,6 +40,24 @@ class SessionEnd : public testing::Test {
       edge.restart_host();
     }
     return disks;
+  }
+
+  // The writer dies while it fills these edges. Then all edges restart, and the partition ends.
+  void crash_writer_during_refill(const std::vector<uint32_t>& edge_indexes) {
+    for (const uint32_t edge_index : edge_indexes) {
+      cluster_.get_network().set_link(writer_.get_address(), get_edge(edge_index).get_address(),
+                                      {.bytes_per_second = 10 * kKiB});
+    }
+    cluster_.run_for(3s);
+    for (const uint32_t edge_index : edge_indexes) {
+      ASSERT_GT(get_edge(edge_index).get_edge_node().get_stored_bytes(), 0);
+    }
+    writer_.crash_client();
+    for (const uint32_t edge_index : {0, 1, 2}) {
+      get_edge(edge_index).crash_host();
+      get_edge(edge_index).restart_host();
+    }
+    cluster_.heal_all_cuts();
   }
 
   void resolve_edges_to_site(uint32_t site_index) {
@@ -136,24 +164,37 @@ TEST_F(SessionEnd, ARecoveryWaitsWhileAMajorityOfItsEdgesHasOtherDisks) {
   EXPECT_EQ(reader_.read_file("/d/saved"), content_);
 }
 
+TEST_F(SessionEnd, ARecoveryAcceptsUnfilledLogsIfAnotherHasTheirEpochs) {
+  save_file_during_partition();
+  cluster_.run_for(1s);
+  retire_logs({});
+  crash_writer_during_refill({0, 1});
+  cluster_.run_for(60s);
+  ASSERT_NE(get_phase(), proto::SESSION_PHASE_RECOVERING);
+  EXPECT_EQ(reader_.read_file("/d/saved"), content_);
+}
+
+TEST_F(SessionEnd, ARecoveryAwaitsARetiredLogThatTheClientHasNotSeenReplaced) {
+  get_edge(2).crash_host();
+  save_file_during_partition();
+  const std::vector<SimulatedHost::Disk> retired_disks = retire_logs({});
+  get_edge(0).crash_host();
+  get_edge(1).get_edge_options().has_retired_log = false;
+  crash_writer_during_refill({1});
+  cluster_.run_for(60s);
+  EXPECT_EQ(get_phase(), proto::SESSION_PHASE_RECOVERING);
+
+  get_edge(0).crash_host();
+  get_edge(0).replace_disk(retired_disks[0]);
+  get_edge(0).restart_host();
+  EXPECT_EQ(reader_.read_file("/d/saved"), content_);
+}
+
 TEST_F(SessionEnd, ARecoveryAwaitsRetiredLogsIfTheClientHasNotRefilledTheirReplacements) {
   get_edge(2).crash_host();
-  save_file_on_edges();
-  cluster_.cut_site(0);
+  save_file_during_partition();
   const std::vector<SimulatedHost::Disk> retired_disks = retire_logs({});
-  for (const uint32_t edge_index : {0, 1}) {
-    cluster_.get_network().set_link(writer_.get_address(), get_edge(edge_index).get_address(),
-                                    {.bytes_per_second = 10 * kKiB});
-  }
-  cluster_.run_for(3s);
-  ASSERT_GT(get_edge(0).get_edge_node().get_stored_bytes(), 0);
-  ASSERT_GT(get_edge(1).get_edge_node().get_stored_bytes(), 0);
-  writer_.crash_client();
-  for (const uint32_t edge_index : {0, 1, 2}) {
-    get_edge(edge_index).crash_host();
-    get_edge(edge_index).restart_host();
-  }
-  cluster_.heal_all_cuts();
+  crash_writer_during_refill({0, 1});
   cluster_.run_for(60s);
   EXPECT_EQ(get_phase(), proto::SESSION_PHASE_RECOVERING);
 

@@ -273,6 +273,27 @@ TEST_P(RaftDamageWithWrongCopy, CopyOfTheOldRepairOverwritesNoReference) {
   EXPECT_TRUE(group.get_store(reference_id).get_value(keys[0]));
 }
 
+TEST_P(RaftDamageWithWrongCopy, CopyBesideAReferenceOfAnEarlierReleaseIsMarked) {
+  group.crash_member(reference_id);
+  ASSERT_TRUE(group.wait_for_absent_members({reference_id}));
+  ASSERT_TRUE(group.commit_batches(100, 1000));
+  group.get_world().run_for(10s);
+  group.crash_member(copy_id);
+  group.replace_disk(copy_id, {});
+  const Duration copy_start_time = group.get_world().get_elapsed_time() + 5s;
+  group.set_message_filter([this, copy_start_time](ServerId, proto::RaftMessage& message) {
+    if (message.has_store_health() && message.store_health().origin() == proto::STORE_ORIGIN_LOG) {
+      message.mutable_store_health()->clear_origin();
+    }
+    return !message.has_snapshot_chunk() || group.get_world().get_elapsed_time() >= copy_start_time;
+  });
+  group.start_member(copy_id);
+  group.start_member(reference_id);
+  ASSERT_TRUE(
+      group.get_world().run_until([&] { return group.get_batch_number(copy_id) == 200; }, 1min));
+  EXPECT_TRUE(wait_for_origin(copy_id, proto::STORE_ORIGIN_SUSPECT_COPY));
+}
+
 TEST_P(RaftDamageWithWrongCopy, CopyBesideAnAbsentReferenceDoesNotOverwriteIt) {
   group.crash_member(reference_id);
   ASSERT_TRUE(group.wait_for_absent_members({reference_id}));

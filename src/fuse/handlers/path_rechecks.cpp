@@ -385,7 +385,9 @@ Result<void> recheck_searched_parent(FuseRequest& request, client::Operation& op
                    get_coherence(request).get_requests().read_system_call(request));
   const std::string stack = read_kernel_stack(request.thread_id);
   if (is_revalidation_stack(stack)) {
-    return make_closed_error(kDentryRefused, {ancestors.front()});
+    // A refusal would unhash a working directory, and the daemon could not look it up again.
+    const bool is_directory = request.revalidation && request.revalidation->directory_id != 0;
+    return is_directory ? check : make_closed_error(kDentryRefused, {ancestors.front()});
   }
   if (!call.may_create_entry) {
     RETURN_IF_ERROR(recheck_ancestors(request, operation, ancestors));

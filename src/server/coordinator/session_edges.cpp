@@ -30,16 +30,19 @@ bool EdgeQuorumCounter::add_answer(size_t edge_index, const EdgeAnswer& answer) 
   const bool has_expected_disk = expected_ids_[edge_index] == 0 ||
                                  expected_disk_ids_[edge_index] == 0 ||
                                  std::ranges::count(expected_disk_ids_, answer.disk_id) != 0;
+  has_retired_log_ |= answer.has_retired_log && (has_expected_credential || answer.was_attached);
   if (!answered_ids_.emplace(answer.credential_id, disk_id).second ||
       !((has_expected_credential && has_expected_disk) || answer.was_attached)) {
     return false;
   }
   ++expected_count_;
-  has_retired_log_ |= answer.has_retired_log;
-  if (answer.is_refilling || (expected_ids_[edge_index] != 0 &&
-                              expected_disk_ids_[edge_index] == 0 && !answer.was_attached)) {
+  if (expected_ids_[edge_index] != 0 && expected_disk_ids_[edge_index] == 0 &&
+      !answer.was_attached) {
     ++unknown_disk_count_;
+  } else {
+    initial_sealed_sequences_.push_back(answer.initial_sealed_sequence);
   }
+  max_end_sequence_ = std::max(max_end_sequence_, answer.end_sequence);
   log_count_ += answer.was_attached || answer.is_complete ? 1 : 0;
   complete_count_ += answer.is_complete && has_expected_credential ? 1 : 0;
   return true;
@@ -47,7 +50,10 @@ bool EdgeQuorumCounter::add_answer(size_t edge_index, const EdgeAnswer& answer) 
 
 bool EdgeQuorumCounter::has_quorum() const {
   const size_t edge_count = expected_ids_.size();
-  const size_t expected_count = expected_count_ - (has_retired_log_ ? unknown_disk_count_ : 0);
+  const auto refilling_count = static_cast<size_t>(std::ranges::count_if(
+      initial_sealed_sequences_, [&](Sequence sequence) { return sequence > max_end_sequence_; }));
+  const size_t expected_count =
+      expected_count_ - (has_retired_log_ ? unknown_disk_count_ + refilling_count : 0);
   return answered_ids_.size() == edge_count ? 2 * expected_count >= edge_count
                                             : 2 * complete_count_ > edge_count;
 }

@@ -31,14 +31,16 @@ struct EdgeAnswer {
         was_attached(reply.was_attached()),
         is_complete(reply.is_complete()),
         has_retired_log(reply.has_retired_log()),
-        is_refilling(reply.is_refilling()) {}
+        initial_sealed_sequence(reply.initial_sealed_sequence()),
+        end_sequence(reply.end_sequence()) {}
 
   uint64_t credential_id;
   uint64_t disk_id;
   bool was_attached;
   bool is_complete;
   bool has_retired_log;
-  bool is_refilling;
+  Sequence initial_sealed_sequence;
+  Sequence end_sequence;
 };
 
 // Counts answers of edges. A saved epoch reached a majority, so all edges together have it, and so
@@ -48,7 +50,8 @@ struct EdgeAnswer {
 // once. An edge with an unexpected credential or disk id and without the client's log counts as a
 // lost disk, and those must be no majority. Any edge may replace one whose credential is revoked.
 // A client before 0.4.1 reports no disk ids, so each disk without its log counts as lost if an
-// edge has a retired log. So does a disk whose log any client had not finished refilling.
+// edge has a retired log. So does a disk whose log any client had not finished refilling, unless
+// another log has the epochs that it lacks.
 class EdgeQuorumCounter {
  public:
   EdgeQuorumCounter(const proto::SessionRecord& session, const RevocationSet& revocations);
@@ -67,7 +70,9 @@ class EdgeQuorumCounter {
   size_t expected_count_ = 0;
   size_t complete_count_ = 0;
   size_t log_count_ = 0;
-  size_t unknown_disk_count_ = 0;  // Among `expected_count_`.
+  size_t unknown_disk_count_ = 0;                   // Among `expected_count_`.
+  std::vector<Sequence> initial_sealed_sequences_;  // Of the others among `expected_count_`.
+  Sequence max_end_sequence_ = 0;
   bool has_retired_log_ = false;
 };
 
