@@ -233,7 +233,7 @@ The record covers the promises B8 to B12, D1, D6, D8, D10 to D12, O1 to O5, O7, 
 | Writes, unmounts and locks | Bugs 3995 and 3996 | 35,800 rounds of racing writes, 244 unmounts and 96 punches | The fixes of 3963, 3964 and 3967 only ran their own scripts. |
 | Servers, edges and `restore` | The regression 3992, and bugs 3993 and 3994 | Rolling upgrades from 0.3.0 and 0.4.0 under load, and 4,161 saves beside random faults | Bug 3949 beside 0.3.0 |
 
-The stage `reproducers` passed once more beside them. No tester or reviewer has seen the fixes of bugs 3991 to 3994.
+The stage `reproducers` ran twice beside them, and once showed bug 3998. No tester or reviewer has seen the fixes of bugs 3991 to 3994.
 
 ### Leads without a script
 

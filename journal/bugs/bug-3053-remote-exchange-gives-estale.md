@@ -1,6 +1,6 @@
 # Bug 3053: remote exchange gives estale
 
-Status: fixed.
+Status: fixed, except for [bug 3998](bug-3998-one-remote-exchange-rarely-gives-estale.md).
 
 Found by an independent tester (a model), in 0.4.0.
 
