@@ -306,6 +306,7 @@ bug 3453 and by a remainder of the checker's bug 3361. Seed 3442517, from an ear
 | 0a32b53d | Passed: 6,916 tests and 73 expected failures, in 1,735 s with nearly finished builds. |
 | c0d5776e | 1 failure, in 2,188 s from a cold start: the script of bug 3334 gave one `ESTALE` (probably bug 3910). |
 | 0fa0c1b2 | Passed: 6,976 tests and 75 expected failures, in 1,614 s with partly finished builds. |
+| faa42384 | Passed: 6,996 tests and 79 expected failures, in 1,232 s with finished builds. |
 
 The branch `release-0.4.0` (8d7ccda3) is not in this history, so its bugs 2400 and 2401 could not be compared with this code.
 
